@@ -6,12 +6,12 @@ import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.WriterCoverage;
-import dev.weir.core.version.WriterEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,12 +21,14 @@ import java.util.stream.Stream;
 
 /** Inspects every member's store directly, so that the check triggers no read repair. */
 public final class ConvergenceChecker {
+  private record EntryTimes(Dot dot, long boundMs, long removedUntilMs) {}
+
   private ConvergenceChecker() {}
 
   /**
    * Returns a reason why the cluster has not converged, if there is one. In a converged cluster all
    * members run and are caught up, no ring change is unfinished, no hint is left, and the replicas
-   * of each selected key hold the same live versions and markers.
+   * of each selected key hold the same live versions and entries.
    */
   public static Optional<String> findDivergence(
       SimulatedCluster cluster, Predicate<Key> isSelected) {
@@ -106,27 +108,27 @@ public final class ConvergenceChecker {
       if (!copies.stream().allMatch(copies.get(0)::equals)) {
         return Optional.of("key " + key + " differs on " + placement.replicas() + ": " + copies);
       }
-      List<List<WriterEntry>> markers =
+      List<List<EntryTimes>> entries =
           placement.replicas().stream()
               .map(replica -> cluster.getHost(replica).getStore().getState(partitionIndex, key))
-              .map(state -> listCurrentMarkers(state, nowMs))
+              .map(state -> listUnendedEntries(state, time.stampMs()))
               .toList();
-      if (!markers.stream().allMatch(markers.get(0)::equals)) {
+      if (!entries.stream().allMatch(entries.get(0)::equals)) {
         return Optional.of(
-            "the markers of key " + key + " differ on " + placement.replicas() + ": " + markers);
+            "the entries of key " + key + " differ on " + placement.replicas() + ": " + entries);
       }
     }
     return Optional.empty();
   }
 
-  /** Returns the dots and bounds that decide the answer to a new write. */
-  private static List<WriterEntry> listCurrentMarkers(KeyState state, long nowMs) {
+  /** Returns the dots and times that decide the answer to a new write. */
+  private static List<EntryTimes> listUnendedEntries(KeyState state, long stampMs) {
     return state.vector().getCoverages().stream()
         .flatMap(
             it ->
                 it instanceof WriterCoverage writer ? writer.getEntries().stream() : Stream.empty())
-        .filter(it -> it.localBoundMs() >= nowMs && it.coverBoundMs() >= nowMs)
-        .map(it -> new WriterEntry(it.dot(), /* timestampMs= */ 0, it.coverBoundMs()))
+        .filter(it -> it.localBoundMs() >= stampMs && it.coverBoundMs() >= stampMs)
+        .map(it -> new EntryTimes(it.dot(), it.coverBoundMs(), it.removedUntilMs()))
         .toList();
   }
 

@@ -343,6 +343,18 @@ class KeyOracleTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"30, 5", "5, 30", "0, 5", "5, 0"})
+  void requiresTheLongerTtlOfTwoAttempts(long firstTtlSeconds, long retryTtlSeconds) {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), firstTtlSeconds), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), retryTtlSeconds), WriteOutcome.OK);
+    advanceSeconds(20);
+    assertThat(checkRead()).get().asString().contains("missing: put a");
+    assertThat(checkRead("a")).isEmpty();
+    advanceSeconds(20);
+    assertThat(checkRead("a").isEmpty()).isEqualTo(firstTtlSeconds == 0 || retryTtlSeconds == 0);
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, false", "false, true"})
   void rejectsLateRetryOfAReplacedValueOnceReplicasHaveSynced(
       boolean isHealthy, boolean mayBeShown) {

@@ -4,7 +4,9 @@ import static dev.weir.sim.check.StampOrder.TOLERANCE_NANOS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.weir.protocol.WriteOutcome;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The contract of docs/time.md. Each acknowledged attempt gets its whole TTL. A read hides a value
@@ -29,27 +31,29 @@ final class ExpiryRule {
 
   /** No clock fault excuses a copy that leaves its disk before the TTL has passed. */
   boolean mayBeFreed(WriteAttempt attempt, long nowNanos) {
-    long ttlNanos = attempt.write.getTtlNanos();
-    return ttlNanos > 0
-        && history.getAttempts(attempt.write.name()).stream()
-            .anyMatch(
-                it -> nowNanos - it.interval.startNanos >= ttlNanos && mayPrevail(it, attempt));
+    return streamDecisiveAttempts(attempt)
+        .anyMatch(it -> nowNanos - it.interval.startNanos >= it.write.getTtlNanos());
   }
 
   boolean mayBeHidden(WriteAttempt attempt, RequestInterval read) {
-    long ttlNanos = attempt.write.getTtlNanos();
-    return ttlNanos > 0
-        && history.getAttempts(attempt.write.name()).stream()
-            .anyMatch(
-                it ->
-                    read.endNanos - it.interval.startNanos
-                            >= ttlNanos - TOLERANCE_NANOS - computeMaxEarlyNanos(it.interval, read)
-                        && mayPrevail(it, attempt));
+    return streamDecisiveAttempts(attempt)
+        .anyMatch(
+            it ->
+                read.endNanos - it.interval.startNanos + computeMaxEarlyNanos(it.interval, read)
+                    >= it.write.getTtlNanos() - TOLERANCE_NANOS);
   }
 
-  /** Of two attempts, the key keeps the TTL of the one with the higher stamp. */
-  private boolean mayPrevail(WriteAttempt other, WriteAttempt attempt) {
-    return other == attempt || stamps.computeMinAdvanceNanos(other, attempt) <= 0;
+  /** Of a write's attempts, the key keeps the TTL that ends last on the cluster clock. */
+  private Stream<WriteAttempt> streamDecisiveAttempts(WriteAttempt attempt) {
+    long ttlNanos = attempt.write.getTtlNanos();
+    return ttlNanos == 0
+        ? Stream.empty()
+        : history.getAttempts(attempt.write.name()).stream()
+            .filter(it -> it.write.getTtlNanos() > 0)
+            .filter(
+                it ->
+                    stamps.computeMinAdvanceNanos(it, attempt)
+                        <= it.write.getTtlNanos() - ttlNanos);
   }
 
   /** Both clocks must gain on real time between the write and the read. */
@@ -73,23 +77,30 @@ final class ExpiryRule {
    * @param isQuorum whether {@code read} includes a replica that acknowledged each {@code OK}
    */
   boolean mustBeHidden(WriteAttempt attempt, RequestInterval read, boolean isQuorum) {
-    WriteAttempt timed =
-        relaxations.contains(Relaxation.RETRY_EXTENDS_TTL)
-            ? attempt
-            : history.getAttempts(attempt.write.name()).get(0);
-    long ttlNanos = timed.write.getTtlNanos();
-    if (ttlNanos == 0 || read.startNanos - timed.interval.endNanos < ttlNanos + TOLERANCE_NANOS) {
+    List<WriteAttempt> attempts = history.getAttempts(attempt.write.name());
+    if (!relaxations.contains(Relaxation.RETRY_EXTENDS_TTL)) {
+      return mustHaveEnded(attempts.get(0), read, isQuorum);
+    }
+    // A retry with a shorter TTL keeps the longer one, even that of an attempt which was replaced.
+    return attempts.stream()
+        .filter(it -> it == attempt || it.write.hasLongerTtl(attempt.write))
+        .allMatch(it -> mustHaveEnded(it, read, isQuorum));
+  }
+
+  private boolean mustHaveEnded(WriteAttempt attempt, RequestInterval read, boolean isQuorum) {
+    long ttlNanos = attempt.write.getTtlNanos();
+    if (ttlNanos == 0 || read.startNanos - attempt.interval.endNanos < ttlNanos + TOLERANCE_NANOS) {
       return false;
     }
     if (!relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)) {
       return true;
     }
     long healthyNanos =
-        read.startNanos - Math.max(timed.interval.endNanos, read.clusterHealthySinceNanos);
+        read.startNanos - Math.max(attempt.interval.endNanos, read.clusterHealthySinceNanos);
     return healthyNanos >= ttlNanos + DELIVERY_NANOS
-        || (computeMinClockAgeNanos(timed, read) >= ttlNanos
-            && (!timed.interval.clocks.mayBeUnconfirmed()
-                || (isQuorum && computeMinCopyAgeNanos(timed, read) >= ttlNanos)));
+        || (computeMinClockAgeNanos(attempt, read) >= ttlNanos
+            && (!attempt.interval.clocks.mayBeUnconfirmed()
+                || (isQuorum && computeMinCopyAgeNanos(attempt, read) >= ttlNanos)));
   }
 
   /** The lesser of the two clocks' advances hides a confirmed value. */

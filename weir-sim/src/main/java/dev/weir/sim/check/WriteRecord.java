@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client write, as the client knows it. Each send of it is a {@link WriteAttempt}.
+ * One client write, as the client knows it. Each send of it is a {@link WriteAttempt}, and a retry
+ * can have another TTL.
  *
  * @param name unique for its key, and the value of a put
  * @param ttlSeconds 0 for no expiry
@@ -45,6 +46,10 @@ public record WriteRecord(
 
   boolean hasInfinitePeriod() {
     return isDelete ? writer != null : ttlSeconds == 0;
+  }
+
+  boolean hasLongerTtl(WriteRecord other) {
+    return other.ttlSeconds != 0 && (ttlSeconds == 0 || ttlSeconds > other.ttlSeconds);
   }
 
   long getTtlNanos() {

@@ -83,6 +83,8 @@ public enum Fault {
   CORRUPT_KEY,
   /** This and the following faults are the clients'. A write is sent again after any time. */
   LATE_RETRY,
+  /** Some retries have a longer or shorter TTL, or none. */
+  RETRY_WITH_OTHER_TTL,
   /** A new key gets one value and its delete, in either order, and is then mostly left alone. */
   SHORT_LIVED_KEY,
   /** A write carries the context of any earlier read. */

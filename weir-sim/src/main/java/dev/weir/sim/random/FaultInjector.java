@@ -263,6 +263,7 @@ final class FaultInjector {
       // injectTransferFaults draws the first at the instant of a fence, and Workload the others.
       case LATE_COMMIT,
           LATE_RETRY,
+          RETRY_WITH_OTHER_TTL,
           SHORT_LIVED_KEY,
           OLD_CONTEXT,
           FALLING_SEQUENCE,

@@ -92,9 +92,35 @@ final class KeyClients {
   Write pickEarlierWrite() {
     List<Write> candidates = writes.stream().filter(it -> it.record().writer() != null).toList();
     int count = candidates.size();
-    return count == 0
-        ? createWrite()
-        : candidates.get(count - 1 - random.nextInt(random.nextInt(count) + 1));
+    if (count == 0) {
+      return createWrite();
+    }
+    Write earlier = candidates.get(count - 1 - random.nextInt(random.nextInt(count) + 1));
+    return !earlier.record.isDelete() && faults.drawFault(Fault.RETRY_WITH_OTHER_TTL, 0.3)
+        ? changeTtl(earlier, random.nextDouble() < ttlShare ? drawTtlSeconds() : 0)
+        : earlier;
+  }
+
+  private static Write changeTtl(Write write, long ttlSeconds) {
+    WriteRecord record = write.record;
+    WriteRequest request = write.request;
+    return new Write(
+        new WriteRecord(
+            record.name(),
+            record.isDelete(),
+            record.writer(),
+            record.epoch(),
+            record.sequence(),
+            record.context(),
+            ttlSeconds),
+        new WriteRequest(
+            request.key(),
+            request.value(),
+            request.writer(),
+            request.epoch(),
+            request.sequence(),
+            request.context(),
+            ttlSeconds));
   }
 
   /** Sets each writer's counter to a random lower value. */
