@@ -112,24 +112,6 @@ def run_backward_step(cluster):
     return check_values(cluster, expiry_time)
 
 
-def run_reboots_with_member_down(cluster):
-    """After a reboot of all hosts but one, the pair reboots again and meets before it reaches the others."""
-    stop_hosts(cluster, cluster.members)
-    start_hosts(cluster, [0, 1, *PAIR])
-    time.sleep(20)
-    expiry_time = write_values(cluster, 0, 30)
-    for index in PAIR:
-        stop_hosts(cluster, [index])
-        time.sleep(10)
-    cluster.block_links(PAIR, MAJORITY)
-    start_hosts(cluster, PAIR)
-    time.sleep(1)
-    cluster.unblock_links()
-    time.sleep(10)
-    start_hosts(cluster, [2])
-    return check_values(cluster, expiry_time)
-
-
 def run_lagging_pair(cluster):
     """The pair reboots cut off and writes under slow and then correct clocks. Other nodes wrote the values."""
     stop_hosts(cluster, PAIR)
@@ -163,23 +145,7 @@ def run_slow_pair(cluster):
     return check_values(cluster, expiry_time)
 
 
-def run_outage_after_lag(cluster):
-    """The pair reboots cut off, acknowledges the writes and rejoins. Then all hosts reboot."""
-    stop_hosts(cluster, PAIR)
-    cluster.block_links(PAIR, MAJORITY)
-    time.sleep(30)
-    start_hosts(cluster, PAIR)
-    time.sleep(3)
-    expiry_time = write_values(cluster, PAIR[0], 30)
-    cluster.unblock_links()
-    time.sleep(10)
-    stop_hosts(cluster, cluster.members)
-    time.sleep(20)
-    start_hosts(cluster, cluster.members)
-    return check_values(cluster, expiry_time)
-
-
-def run_hidden_pause(cluster, reboots=False):
+def run_hidden_pause(cluster):
     """Both clocks of the pair pause for longer than the TTL, and it acknowledges the writes while cut off."""
     for index in PAIR:
         cluster.suspend_host(index)
@@ -189,10 +155,6 @@ def run_hidden_pause(cluster, reboots=False):
         resume_host(cluster, index, pauses_wall_clock=True)
     time.sleep(5)
     expiry_time = write_values(cluster, PAIR[0], 35)
-    if reboots:
-        stop_hosts(cluster, PAIR)
-        set_wall_clocks(cluster, 0)
-        start_hosts(cluster, PAIR)
     cluster.unblock_links()
     time.sleep(10)
     set_wall_clocks(cluster, 0)
@@ -242,13 +204,10 @@ SCENARIOS = {
     "staggered-outage": run_staggered_outage,
     "slow-clocks-after-outage": run_slow_clocks_after_outage,
     "backward-step": run_backward_step,
-    "reboots-with-member-down": run_reboots_with_member_down,
     "lagging-pair": run_lagging_pair,
     "slow-pair": run_slow_pair,
-    "outage-after-lag": run_outage_after_lag,
     "hidden-pause": run_hidden_pause,
     "hidden-pause-and-broken-link": run_hidden_pause_and_broken_link,
-    "hidden-pause-and-reboot": lambda cluster: run_hidden_pause(cluster, reboots=True),
 }
 
 

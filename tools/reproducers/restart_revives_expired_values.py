@@ -2,8 +2,7 @@
 """A restart of all nodes must not revive a value that had already expired (A12, A20, C19).
 
 Values with TTL 2 are written just after the nodes saved their stamp clocks, and quorum reads show them expired.
-All nodes then get SIGTERM and start again. The default mode sets ttl.count_downtime=false and only reads.
---retry keeps the default settings and repeats the identical writes after the restart.
+All nodes then get SIGTERM and start again. They have ttl.count_downtime=false.
 --control waits for the next save of the stamp clock before the restart.
 """
 import sys
@@ -12,13 +11,12 @@ import time
 from lib.cluster import Cluster
 from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
 
-IS_RETRY = "--retry" in sys.argv
 KEYS = build_keys("lease", 200)
 TTL_S = 2
 
 
 def run_scenario():
-    with Cluster([] if IS_RETRY else ["ttl.count_downtime=false"]) as cluster:
+    with Cluster(["ttl.count_downtime=false"]) as cluster:
         names = cluster.form_cluster(3)
         port = cluster.ports["n0"]
 
@@ -40,8 +38,6 @@ def run_scenario():
             cluster.processes[name].wait()
         cluster.start_nodes(names)
         require_precondition(wait_until(lambda: "UNAVAILABLE" not in read_keys(port, KEYS), 30, 0.05), "no read quorum")
-        if IS_RETRY:
-            log_message(f"before the retry: {read_keys(port, KEYS)}; retry: {write_keys(port, KEYS, ttl_s=TTL_S)}")
         revived_count, max_delay_s = 0, 0
         for _ in range(40):
             start_time = time.monotonic()

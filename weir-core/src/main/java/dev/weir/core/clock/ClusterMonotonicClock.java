@@ -136,7 +136,7 @@ public final class ClusterMonotonicClock {
   private LegacyExpiry.@Nullable Lag pendingLag;
   private CompletableFuture<?> periodicSave = CompletableFuture.completedFuture(null);
 
-  /** All versions in the store have a stamp below {@code storedEndMs}. */
+  /** {@code storedMs} is a little below the highest stamp in the store, and never above it. */
   public ClusterMonotonicClock(
       EventLoop loop,
       Settings settings,
@@ -144,7 +144,7 @@ public final class ClusterMonotonicClock {
       BlobStore blobs,
       DirectoryEpoch lineage,
       SavedClock saved,
-      long storedEndMs) {
+      long storedMs) {
     this.loop = loop;
     this.wallClock = wallClock;
     this.blobs = blobs;
@@ -154,7 +154,7 @@ public final class ClusterMonotonicClock {
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
     if (saved.isPlausible()) {
-      setMillis(saved.computeStartStampMs(now, storedEndMs));
+      setMillis(saved.computeStartStampMs(now, storedMs));
       skippedMs = saved.skippedMs();
       offsetMs = saved.offsetMs();
       horizonMs = saved.horizonMs();

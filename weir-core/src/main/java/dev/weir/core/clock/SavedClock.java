@@ -66,15 +66,13 @@ public record SavedClock(
   /**
    * Returns the stamp from which a new process starts. In the same boot it counts the monotonic
    * time, or in another time namespace the time that both host clocks have measured. Otherwise it
-   * passes at least the stored stamps.
-   *
-   * @param storedEndMs all stored versions have a lower stamp
+   * reaches at least {@code storedMs}, which the clock had passed before it stopped.
    */
-  long computeStartStampMs(HostTime now, long storedEndMs) {
+  long computeStartStampMs(HostTime now, long storedMs) {
     long startMs = stampMs + computeMeasuredMs(now);
     return isMeasured(now)
         ? startMs
-        : Math.max(startMs, Math.min(storedEndMs, stampMs + MAX_UNSAVED_MS));
+        : Math.max(startMs, Math.min(storedMs, stampMs + MAX_UNSAVED_MS));
   }
 
   private long computeMeasuredMs(HostTime now) {

@@ -14,6 +14,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.store.Store;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
 
@@ -60,7 +61,7 @@ public record NodeContext(
             blobs,
             lineage,
             saved,
-            saved.stampMs() == 0 ? 0 : store.getEndStampMs()),
+            saved.stampMs() == 0 ? 0 : store.getEndStampMs() - HashTree.BUCKET_WIDTH_MS),
         network,
         messenger,
         rpc,

@@ -83,6 +83,22 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
    */
   public long limitWatermark(
       KeyState state, long watermarkMs, ToLongFunction<Version> storedUptimes) {
-    return state.limitWatermark(watermarkMs, version -> !hasExpired(version, storedUptimes));
+    return state.limitWatermark(
+        watermarkMs,
+        version ->
+            (version.kind() == Version.Kind.VALUE && !hasExpired(version, storedUptimes))
+                || mayBeLiveElsewhere(version));
+  }
+
+  /**
+   * The copy of a replica that was down is younger, and only this one hides it until the age that
+   * all nodes share has reached the TTL. A purge cannot wait for that age, which has not started.
+   */
+  private boolean mayBeLiveElsewhere(Version version) {
+    if (!version.isUnconfirmed()) {
+      return false;
+    }
+    long provenMs = ages.getProvenStampMs(version.timestampMs(), version.timestampMs());
+    return provenMs != AgeProof.UNPROVEN && provenMs - version.timestampMs() < version.getTtlMs();
   }
 }

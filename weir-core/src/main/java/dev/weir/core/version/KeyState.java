@@ -161,13 +161,12 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
   }
 
-  /** Returns {@code watermarkMs}, or the least bound of a value that it must not collect. */
+  /** Returns {@code watermarkMs}, or the least bound of a version with a TTL that must stay. */
   public long limitWatermark(long watermarkMs, Predicate<Version> isRetained) {
     long limitMs = watermarkMs;
     for (int i = 0; i < versions.size(); i++) {
       Version version = versions.get(i);
-      if (version.kind() == Version.Kind.VALUE
-          && version.expiresAtMs() != Version.NEVER_EXPIRES
+      if (version.expiresAtMs() != Version.NEVER_EXPIRES
           && getBoundMs(version) < limitMs
           && isRetained.test(version)) {
         limitMs = getBoundMs(version);
@@ -178,7 +177,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /** For a state that stores have read, whose values have not reached their TTLs. */
   public long limitWatermark(long watermarkMs) {
-    return limitWatermark(watermarkMs, version -> !version.hasReachedTtl());
+    return limitWatermark(
+        watermarkMs, it -> it.kind() == Version.Kind.VALUE && !it.hasReachedTtl());
   }
 
   /**

@@ -81,6 +81,19 @@ class ClockJumpTest extends SingleKeyScenario {
   }
 
   @Test
+  void quickRebootsMoveNoClockAhead() {
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      putSequence(second, sequence, 60).getResult();
+      fixture.runSeconds(0.02);
+      first.cutPower();
+      first.start();
+      fixture.runSeconds(1.1);
+    }
+
+    assertClocksShowRealTime(cluster.getHosts());
+  }
+
+  @Test
   void writeAtTheStartWaitsForTheEstimate() {
     cluster.getHosts().forEach(SimulatedHost::cutPower);
     fixture.runSeconds(OUTAGE_SECONDS);

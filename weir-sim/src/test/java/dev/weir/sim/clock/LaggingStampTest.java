@@ -656,9 +656,9 @@ class LaggingStampTest extends SingleKeyScenario {
     assertThat(cluster.readValues(third, KEY)).isEmpty();
   }
 
-  /** A limit (VE-12): the second node's copy has not aged, and the others collect theirs. */
+  /** The second node's copy has not aged, so the others must not collect theirs yet. */
   @Test
-  void unconfirmedValueExpiresLateByTheDowntimeOfOneReplica() {
+  void secondStopOfOneNodeOfThePairRevivesNoValue() {
     restartInIsolation(pair, 0);
     putSequence(first, 1, TTL_SECONDS).getResult();
     second.cutPower();
@@ -668,9 +668,13 @@ class LaggingStampTest extends SingleKeyScenario {
     second.start();
     fixture.runSeconds(3);
     healFaults();
-    fixture.runSeconds(TTL_SECONDS);
+    fixture.runSeconds(10);
 
-    assertThat(cluster.readValues(second, KEY)).isEmpty();
+    for (int seconds = 0; seconds < 2 * TTL_SECONDS; seconds++) {
+      assertThat(cluster.readValues(second, KEY)).isEmpty();
+      fixture.runSeconds(1);
+    }
+    waitUntilCollected(replicas);
   }
 
   @Test
