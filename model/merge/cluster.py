@@ -4,7 +4,7 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 
-from lattice import ABSENT, GRACE, PERMANENT, create_entry, join_states, remove_entry
+from lattice import ABSENT, GRACE, PERMANENT, compute_bound, create_entry, join_states, remove_entry
 
 REPLICA_COUNT = 3
 NODE_COUNT = 5
@@ -70,6 +70,9 @@ class Attempt:
     is_orphan: bool = False
     has_two_slow_clocks: bool = False  # This field and the next select the two limits of early expiry.
     has_slow_wall: bool = False
+
+    def get_bound(self):
+        return compute_bound(self.time, self.ttl)
 
     def get_period_end(self):
         return self.time + self.ttl + GRACE
@@ -164,7 +167,7 @@ class Simulation:
             return True
         if lifetime.is_unconfirmed and self.mutant != "no_unconfirmed_flag":
             return False
-        has_stamp_passed = node.disk.stamp >= lifetime.bound - GRACE or self.mutant == "hide_by_wall"
+        has_stamp_passed = node.disk.stamp >= lifetime.expiry_stamp or self.mutant == "hide_by_wall"
         has_wall_passed = self.get_wall(node) >= lifetime.expiry_wall or self.mutant == "hide_by_stamp"
         return has_stamp_passed and has_wall_passed
 
@@ -182,7 +185,7 @@ class Simulation:
         disk.attempt_ids |= attempt_ids
         for dot, entry in disk.state.items():
             held = previous.get(dot)
-            if held is None or held.lifetime != entry.lifetime or held.stamp < entry.stamp:
+            if held is None or held.lifetime[1:] != entry.lifetime[1:] or held.stamp < entry.stamp:
                 disk.stored_uptimes[dot] = disk.uptime
                 has_value = held is not None and held.stamp != ABSENT and dot not in disk.freed_dots
                 if dot in freed_dots and not has_value:
@@ -241,7 +244,9 @@ class Simulation:
         shown = set()
         for dot, entry in merged.items():
             holders = [
-                node for node in group if dot in node.disk.state and node.disk.state[dot].lifetime == entry.lifetime
+                node
+                for node in group
+                if dot in node.disk.state and node.disk.state[dot].lifetime[1:] == entry.lifetime[1:]
             ]
             if entry.stamp != ABSENT and not any(self.is_expired(node, dot, entry) for node in holders or group):
                 shown.add(dot)
@@ -281,6 +286,8 @@ class Simulation:
         dot, ttl, shown, context, context_time = (
             self.random.choice(self.requests[-4:]) if is_retry else self.create_request()
         )
+        if is_retry and ttl != PERMANENT:
+            ttl = self.random.choice([ttl, *(other for other in self.ttls if other != PERMANENT)])
         group = self.select_group()
         if not group or not self.exchange_clocks(group):
             return
@@ -529,14 +536,14 @@ class Simulation:
         for other in self.attempts:
             if other.dot[0] == attempt.dot[0] and other.dot[1] > attempt.dot[1]:
                 if (
-                    attempt.time <= other.get_period_end()
+                    attempt.time <= other.get_bound()
                     or has_lag
-                    or any(copy.time <= other.time and attempt.time <= copy.get_period_end() for copy in copies)
+                    or any(copy.time <= other.time and attempt.time <= copy.get_bound() for copy in copies)
                 ):
                     replacers.append(other)
             if attempt.dot in other.shown_dots and (
                 has_lag
-                or any(copy.time <= other.context_time and attempt.time <= copy.get_period_end() for copy in copies)
+                or any(copy.time <= other.context_time and attempt.time <= copy.get_bound() for copy in copies)
             ):
                 replacers.append(other)
         return replacers

@@ -7,13 +7,14 @@ GRACE = 4
 
 
 class Lifetime(NamedTuple):
-    """The times of one attempt. Tuples compare by `bound` first, and the highest wins a join."""
+    """The times of the attempt that expires last, and the highest `bound` of all attempts."""
 
     bound: int
     ttl: int
     expiry_wall: int
     is_unconfirmed: bool
     arrival_stamp: int
+    expiry_stamp: int
 
 
 class Entry(NamedTuple):
@@ -24,10 +25,23 @@ class Entry(NamedTuple):
     removed_until: int
 
 
+def compute_bound(stamp, ttl):
+    """A long period is rounded up, so the order of two bounds can differ from that of their expiry stamps."""
+    return (stamp + ttl + GRACE) | (3 if ttl > 5 else 0)
+
+
+def join_lifetimes(left, right, mutant):
+    if mutant == "highest_bound_wins":
+        return max(left, right)
+    latest = max(left, right, key=lambda lifetime: (lifetime.expiry_stamp, -lifetime.ttl, *lifetime[2:]))
+    return latest._replace(bound=max(left.bound, right.bound))
+
+
 def create_entry(stamp, ttl, wall=0, is_unconfirmed=False):
     if ttl == PERMANENT:
-        return Entry(Lifetime(PERMANENT, PERMANENT, PERMANENT, False, 0), stamp, ABSENT)
-    return Entry(Lifetime(stamp + ttl + GRACE, ttl, wall + ttl, is_unconfirmed, stamp), stamp, ABSENT)
+        return Entry(Lifetime(PERMANENT, PERMANENT, PERMANENT, False, 0, PERMANENT), stamp, ABSENT)
+    lifetime = Lifetime(compute_bound(stamp, ttl), ttl, wall + ttl, is_unconfirmed, stamp, stamp + ttl)
+    return Entry(lifetime, stamp, ABSENT)
 
 
 def remove_entry(entry):
@@ -46,7 +60,7 @@ def join_states(left, right, mutant=""):
             joined[dot] = join_as_first_attempt(entry, other)
         else:
             joined[dot] = Entry(
-                max(entry.lifetime, other.lifetime),
+                join_lifetimes(entry.lifetime, other.lifetime, mutant),
                 max(entry.stamp, other.stamp),
                 max(entry.removed_until, other.removed_until),
             )

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter
 
-from lattice import ABSENT, GRACE, PERMANENT, create_entry, join_states, remove_entry
+from lattice import ABSENT, PERMANENT, create_entry, join_states, remove_entry
 
 WATERMARKS = (6, 8)
 
@@ -30,7 +30,7 @@ def list_reachable_states(deltas):
 
 
 def list_current_dots(state, now=0):
-    return {dot for dot, entry in state.items() if entry.stamp != ABSENT and entry.lifetime.bound - GRACE > now}
+    return {dot for dot, entry in state.items() if entry.stamp != ABSENT and entry.lifetime.expiry_stamp > now}
 
 
 def specify_current_dots(facts):
@@ -47,13 +47,24 @@ def specify_current_dots(facts):
     }
 
 
+def drop_ended_lifetimes(state):
+    """Keeps only the bound of a lifetime that no later attempt can inherit, as the Java code does."""
+    return {
+        dot: entry._replace(lifetime=entry.lifetime.bound)
+        if entry.lifetime.expiry_stamp <= entry.removed_until
+        else entry
+        for dot, entry in state.items()
+    }
+
+
 def count_state_violations(state, deltas):
     violations = Counter(idempotent=join_states(state, state) != state)
     for first in deltas:
         joined = join_states(state, first)
         violations["commutative"] += joined != join_states(first, state)
         for second in deltas:
-            violations["associative"] += join_states(joined, second) != join_states(state, join_states(first, second))
+            left, right = join_states(joined, second), join_states(state, join_states(first, second))
+            violations["associative"] += left != right and drop_ended_lifetimes(left) != drop_ended_lifetimes(right)
         (entry,) = first.values()
         for watermark in WATERMARKS:
             if entry.stamp >= watermark or entry.stamp == ABSENT:

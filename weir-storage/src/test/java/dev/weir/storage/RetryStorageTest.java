@@ -60,8 +60,8 @@ class RetryStorageTest extends RunTestBase {
     applyDelta(key, createPut(dot, earlierMs, expiresAtMs, 500).merge(higher), Origin.REPAIR);
     long fileCount = countSegmentFiles();
 
-    fixture.writeCheckpoint();
     fixture.advanceExpiryTime(FIRST_MS + DAY_MS);
+    fixture.writeCheckpoint();
     mergeAndFreeRuns();
     fixture.restartAndCollect();
 
