@@ -1,5 +1,7 @@
 # Restarted sequences
 
+Release 0.5.0 replaces all rules below with [one merge rule](merge-rule.md).
+
 0.4.0 had three sets of rules for a writer whose sequence restarts: late markers, early restarts with their flags, and a horizon that stalled during faults.
 Each read path applied its own subset ([VE-51](bugs/VE-51.md) to [VE-55](bugs/VE-55.md)).
 

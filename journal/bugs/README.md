@@ -64,7 +64,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-4](VE-4.md) | Collection under a writer floor stops every replica | fixed |
 | [VE-5](VE-5.md) | Refused writes entered through a fallback's spare copy | fixed |
 | [VE-6](VE-6.md) | Refused writes lock a key for ever | fixed |
-| [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | fixed |
+| [VE-7](VE-7.md) | A retry through a node that had just started revived an expired value | redefined by the contract |
 | [VE-8](VE-8.md) | A `SUPERSEDED` write appeared after one disk was lost | fixed |
 | [VE-9](VE-9.md) | A restarted sequence made a key's quorum reads fail while any member was down | fixed |
 | [VE-10](VE-10.md) | Past 256 writers, a retry revives a deleted value | partly fixed |
@@ -108,10 +108,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-48](VE-48.md) | A process that is paused at its reboot records a false lag | fixed |
 | [VE-49](VE-49.md) | A missed retry fails the verification | fixed |
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
-| [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | fixed |
+| [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | redefined by the contract |
 | [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
 | [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
-| [VE-54](VE-54.md) | A value lost its writer | fixed |
+| [VE-54](VE-54.md) | A value lost its writer | redefined by the contract |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
 | [VE-57](VE-57.md) | Writes without a `WRITER` failed on a slow network | partly fixed |
@@ -119,9 +119,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | open |
 | [VE-60](VE-60.md) | A write that got `SUPERSEDED` could appear | fixed |
 | [VE-61](VE-61.md) | With a member down, an earlier outage shortens the TTL of a later write | fixed |
-| [VE-62](VE-62.md) | An old disk removed a restarted sequence that got `OK` | fixed |
-| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | fixed, with a known issue |
-| [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | partly fixed |
+| [VE-62](VE-62.md) | An old disk removed a restarted sequence that got `OK` | redefined by the contract |
+| [VE-63](VE-63.md) | A retry during a partition brought back a value that its writer had deleted | fixed for the retry; the limit is redefined by the contract |
+| [VE-64](VE-64.md) | A delete with a context leaves a value that was preserved after its read | fixed |
 | [VE-65](VE-65.md) | The context of a read under fast clocks removed a value that the read had not shown | fixed |
 | [VE-66](VE-66.md) | A slow network made a key with expiring values refuse most writes | fixed |
 | [VE-67](VE-67.md) | After an upgrade, values that 0.4.0 had preserved survived their writer's delete | fixed where the key still has the original's marker |
@@ -133,22 +133,22 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-73](VE-73.md) | A slow network blocked a key whose values a consumer deletes | fixed |
 | [VE-74](VE-74.md) | A retry of a preserved value got `SUPERSEDED` | fixed |
 | [VE-75](VE-75.md) | A new epoch just before its deadline failed a sequence check | fixed |
-| [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | fixed |
-| [VE-77](VE-77.md) | An unacknowledged write removed a restart that got `OK` while a fallback was down | fixed |
-| [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | partly fixed |
-| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | fixed |
+| [VE-76](VE-76.md) | Reads omitted or removed a restart that repair would have kept | redefined by the contract |
+| [VE-77](VE-77.md) | An unacknowledged write removed a restart that got `OK` while a fallback was down | redefined by the contract |
+| [VE-78](VE-78.md) | Reads omit a restart until the one replica that preserves it is read | redefined by the contract |
+| [VE-79](VE-79.md) | A longer retry of a preserved value got `OK` and was not stored | redefined by the contract |
 | [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
-| [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | partly fixed |
+| [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | fixed |
 | [VE-82](VE-82.md) | `repair verify` fails on a healthy cluster while its replicas collect a key | fixed |
 | [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | fixed |
 | [VE-84](VE-84.md) | A report after a rollback replaced a true delivery record, and a restart that got `OK` was lost | fixed |
 | [VE-85](VE-85.md) | A hint with a conflict was never delivered over a slow link | fixed |
 | [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | fixed |
 | [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
-| [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | open |
+| [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | redefined by the contract |
 | [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |
-| [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | open |
-| [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | open |
+| [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | fixed |
+| [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | redefined by the contract |
 | [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |

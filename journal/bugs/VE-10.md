@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**In 0.5.0.** Both rows stay open. [The merge rule](../merge-rule.md#ve-10) lists the designs that were considered.
+
 **In 0.4.0.** The floors of 0.2.0 are a documented limit, by the proof below. `KeyStateTest.retryBelowALegacyFloorCountsAsAFirstWrite` and `replicaThatDroppedARestartBeforeALegacyFloorRemovesItNowhereAndRegainsIt` replace their two expected failures, and show that the value stays.
 
 ## Up to 0.3.0

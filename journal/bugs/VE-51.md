@@ -1,6 +1,8 @@
 # VE-51: Ranges, scans, backups and direct reads omitted writes that got `OK`
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent history and versions testers (both models), on 0.4.0.
 

@@ -1,6 +1,8 @@
 # VE-54: A value lost its writer
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** the simulation ([CK-1](CK-1.md)). The independent versions tester (a model) showed it on 0.4.0, without a disk fault.
 

@@ -1,6 +1,8 @@
 # VE-62: An old disk removed a restarted sequence that got `OK`
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent versions tester (a model). The fix of [VE-52](VE-52.md) had made it common before any release.
 

@@ -1,6 +1,8 @@
 # VE-63: A retry during a partition brought back a value that its writer had deleted
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed for the retry; the limit is redefined by the contract
+
+**In 0.5.0.** The retry that stayed after a retried delete is gone: `EndedSequenceTest.retriedDeleteRemovesTheRetry…` passes. An unacknowledged higher sequence now always replaces a restart within its period, which is the contract and no fix. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent versions tester (a model). It came with the fix of [VE-55](VE-55.md).
 

@@ -1,6 +1,8 @@
 # VE-64: A delete with a context leaves a value that was preserved after its read
 
-Status: partly fixed
+Status: fixed
+
+**In 0.5.0.** Nothing preserves a value any more, so no copy escapes a context: `OrphanSequenceTest.hintedContextOfTheRestart…`. The higher sequence replaces that value instead, as the contract says. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent versions tester (a model). 0.4.0 has it too.
 

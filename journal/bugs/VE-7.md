@@ -1,6 +1,8 @@
 # VE-7: A retry through a node that had just started revived an expired value
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** Each acknowledged retry now gets its whole TTL, so a retry shows an expired value again by design. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent history and versions testers (models): 65 and 76 of 150 expired values returned after an identical retry.
 

@@ -1,6 +1,8 @@
 # VE-76: Reads omitted or removed a restart that repair would have kept
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** an independent tester (a model). 0.4.0 loses such a restart with or without reads. The value that disappears and returns came with the fix of [VE-63](VE-63.md).
 

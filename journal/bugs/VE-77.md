@@ -1,6 +1,8 @@
 # VE-77: An unacknowledged write removed a restart that got `OK` while a fallback was down
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** an independent tester (a model). 0.4.0 loses these values too. The first fix of [VE-63](VE-63.md) kept them, but revived deleted values.
 

@@ -1,6 +1,8 @@
 # VE-78: Reads omit a restart until the one replica that preserves it is read
 
-Status: partly fixed
+Status: redefined by the contract
+
+**In 0.5.0.** The old disk's higher sequence replaces the restart on every replica and read path (`OrphanSequenceTest`). Reads no longer alternate, but the restart is not kept. See [the merge rule](../merge-rule.md).
 
 **Found by** the simulation, in seed 830002784 of f58c21d0. It was not reproduced on real processes.
 

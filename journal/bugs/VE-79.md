@@ -1,6 +1,8 @@
 # VE-79: A longer retry of a preserved value got `OK` and was not stored
 
-Status: fixed
+Status: redefined by the contract
+
+**In 0.5.0.** A restart is no longer preserved from an unacknowledged higher sequence whose period includes it. The mechanism that this file describes is deleted. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent core tester (a model). It came with the fix of [VE-74](VE-74.md); 0.4.0 answers `SUPERSEDED`.
 

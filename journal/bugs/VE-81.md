@@ -1,6 +1,8 @@
 # VE-81: A rollback that was detected late revived a deleted value
 
-Status: partly fixed
+Status: fixed
+
+**In 0.5.0.** No holder is asked whether a delete was acknowledged: `EndedSequenceTest.hintedDelete…ThatNoPeerCanDetect` passes. See [the merge rule](../merge-rule.md).
 
 **Found by** the independent tester (a model) of the fix of [VE-77](VE-77.md). It came with the rule of [VE-63](VE-63.md); 0.4.0 passes.
 

@@ -1,6 +1,8 @@
 # VE-88: A replica that missed the ended sequence loses a restart
 
-Status: open
+Status: redefined by the contract
+
+**In 0.5.0.** The unacknowledged higher sequence replaces the restart, whichever replica gets it first: `EndedSequenceTest.repairGivesTheSameResult…`. See [the merge rule](../merge-rule.md).
 
 **Found by** an independent tester (a model), by reading the fix of [VE-76](VE-76.md). A simulator test confirmed it. It was not run on real processes.
 

@@ -1,6 +1,8 @@
 # VE-90: A write fails if a holder's horizon floor rises during its restart check
 
-Status: open
+Status: fixed
+
+**In 0.5.0.** The restart check is deleted: `CatchUpFloorTest.writeSucceedsIfTheFloorRisesDuringIt` passes. See [the merge rule](../merge-rule.md).
 
 **Found by** the simulator, in seed 1200016369 at f1333747.
 

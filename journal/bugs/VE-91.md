@@ -1,6 +1,8 @@
 # VE-91: A write that got `SUPERSEDED` for all its attempts leaves its marker
 
-Status: open
+Status: redefined by the contract
+
+**In 0.5.0.** A write replaces lower sequences whether or not it was acknowledged: `SupersededRetryTest.firstAttemptRefusesARestart…`. See [the merge rule](../merge-rule.md).
 
 **Found by** the simulator, in seed 1300010285 at 6d552f47.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.store.Origin;
 import dev.weir.core.version.Actor;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three zones is absent, so that no copy moves and no watermark advances. */
@@ -219,11 +221,14 @@ class PurgeTest {
     assertThat(cluster.readValues(coordinator, KEY)).containsExactly("200");
   }
 
-  @Test
-  void expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue() {
+  /** Sequence 1 is written 41 s after the hint. */
+  @ParameterizedTest
+  @CsvSource({"10000, true", "60000, false"})
+  void expiredHintOfAnOldDiskRemovesOnlyAValueOfItsPeriod(long ttlMs, boolean isKept) {
     SimulatedHost fallback = findFallback(survivors);
     cluster.isolateHost(fallback);
-    storeHint(fallback, 50, cluster.getSimulator().getWallClockMillis() + 60_000);
+    storeHint(
+        fallback, 50, cluster.getSimulator().getWallClockMillis() + ttlMs, Bounds.MIN_GRACE_MS);
     cluster.runFor(Duration.ofSeconds(1));
     DiskImage oldImage = fallback.getDisk().getImage().copy();
     fallback.replaceDisk(new DiskImage());
@@ -240,7 +245,7 @@ class PurgeTest {
     zone.forEach(SimulatedHost::start);
     cluster.waitUntilConverged();
 
-    assertThat(cluster.readValues(coordinator, KEY)).containsExactly("1");
+    assertThat(cluster.readValues(coordinator, KEY)).isEqualTo(isKept ? List.of("1") : List.of());
   }
 
   private SimulatedHost findFallback(List<SimulatedHost> hosts) {
@@ -251,6 +256,10 @@ class PurgeTest {
   }
 
   private void storeHint(SimulatedHost fallback, long sequence, long expiresAtMs) {
+    storeHint(fallback, sequence, expiresAtMs, Bounds.DEFAULT_GRACE_MS);
+  }
+
+  private void storeHint(SimulatedHost fallback, long sequence, long expiresAtMs, long graceMs) {
     Version version =
         Version.ofValue(
             new Dot(new Actor(true, "writer".getBytes(UTF_8)), sequence, 0),
@@ -262,7 +271,8 @@ class PurgeTest {
         .apply(
             cluster.getPlacement(KEY).partitionIndex(),
             Key.of(KEY),
-            KeyState.ofWrite(version, VersionVector.EMPTY),
+            KeyState.ofWrite(
+                version, Bounds.computeNewWriteBoundMs(version, graceMs), VersionVector.EMPTY),
             Origin.HINT,
             result -> {});
   }

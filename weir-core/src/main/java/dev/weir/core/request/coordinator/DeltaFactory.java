@@ -167,7 +167,7 @@ final class DeltaFactory {
         + " of writer "
         + dot.actor()
         + " is replaced by "
-        + (refusal.hasHigherPosition(dot) ? "" : "a write whose context had seen ")
+        + (refusal.hasHigherPosition(dot) ? "" : "a write that had seen ")
         + describePosition(refusal.currentEpoch(), refusal.currentSequence())
         + refusal.term().getMessageSuffix();
   }
