@@ -32,3 +32,4 @@ See [the design](late-rollbacks.md).
 
 The three `CorruptionTest.refusedWriteRemovesNoSibling…` tests corrupted the refusal record of a write with a context. No such record is written any more.
 `contextOfARefusedWriteIsNeverLogged` has both of their histories, and checks the log's bytes.
+`ReplayTest.uncheckedSupersededWrite…` expected that the replay of an undecided write applies its context. It now expects no effect. `ReplayTest.skipsWriteThatWasRefused…` no longer waits until that write is logged.

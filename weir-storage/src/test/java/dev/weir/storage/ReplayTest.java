@@ -79,33 +79,27 @@ class ReplayTest extends StoreTestBase {
   }
 
   @Test
-  void uncheckedSupersededWriteLeavesTombstoneAtItsTimestamp() throws IOException {
+  void uncheckedWriteWithAContextHasNoEffectAfterAPowerLoss() throws IOException {
     KeyState replaced = Writes.createPut("other", 1);
     long timestampMs = nowMs + ROUND_MS;
     KeyState superseded =
         Writes.createDelete(Writes.createDot("writer", 1), timestampMs, replaced.vector());
     fixture.apply(KEY, replaced);
     fixture.apply(KEY, Writes.createPut("writer", 2));
+    KeyState expected = fixture.read(0, KEY);
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
     fixture.startApply(0, KEY, superseded, Origin.CLIENT);
-    waitUntilUnmergedWritesAreDurable(1);
+    fixture.loop.await(fixture.startApply(0, getKey(1), createFirstPut(1), Origin.REPAIR));
     fixture.loop.close();
     release.complete(null);
     fixture.restartAfterPowerLoss();
 
-    KeyState state = fixture.read(0, KEY);
-    assertThat(state.countLiveVersions(nowMs)).isOne();
-    assertThat(state.versions())
-        .filteredOn(version -> version.kind() == Version.Kind.TOMBSTONE)
-        .extracting(Version::timestampMs)
-        .containsExactly(timestampMs);
-    fixture.restartAfterPowerLoss();
-    assertThat(fixture.read(0, KEY)).isEqualTo(state);
+    assertThat(fixture.read(0, KEY)).isEqualTo(expected);
   }
 
   @Test
-  void skipsWriteThatWasRefusedForARepairWhichFollowsItInTheLog() throws IOException {
+  void skipsWriteThatWasRefusedForARepairDuringItsLookup() throws IOException {
     KeyState sibling = Writes.createPut("other", 1);
     KeyState higher = Writes.createPut("writer", 2);
     KeyState delete = Writes.createDelete(Writes.createDot("writer", 1), nowMs, sibling.vector());
@@ -113,7 +107,6 @@ class ReplayTest extends StoreTestBase {
     emptyCaches();
     var release = blockThreads(fixture.store.resources.lookupThread);
     var result = fixture.startApply(0, KEY, delete, Origin.CLIENT);
-    waitUntilUnmergedWritesAreDurable(1);
     fixture.loop.await(fixture.startApply(0, KEY, higher, Origin.REPAIR));
     release.complete(null);
     assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
