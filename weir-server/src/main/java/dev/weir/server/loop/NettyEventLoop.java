@@ -83,8 +83,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
   private long intervalNanos;
-  private long lastPollNanos = creationNanos;
-  private long socketWaitNanos;
+
   private boolean isTimeCached;
   private long cachedNanos;
   private long cachedWallClockMillis;
@@ -135,8 +134,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       netty.run(0, NO_TASKS);
       busySinceNanos = System.nanoTime();
     }
-    socketWaitNanos = startNanos - lastPollNanos;
-    lastPollNanos = busySinceNanos;
+
     for (int count = deferredTasks.size(); count > 0; count--) {
       runTask(deferredTasks.remove());
     }
@@ -196,11 +194,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         unflushedBuffers.remove().runScheduledFlush();
       }
     }
-  }
-
-  /** Returns for how long the loop ignored its sockets before it last polled them. */
-  public long getSocketWaitNanos() {
-    return socketWaitNanos;
   }
 
   /** Runs {@code task} once the sockets have been read again. Only for the loop's own thread. */
