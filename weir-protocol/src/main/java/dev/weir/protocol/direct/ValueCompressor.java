@@ -86,8 +86,12 @@ public final class ValueCompressor {
 
   /** Returns null if compression saves less than a quarter of {@code value}. */
   public byte @Nullable [] compressValue(byte[] value) {
-    int compressedBytes = context.compress(output.clear(), input.clear().put(value).flip());
-    Reference.reachabilityFence(this);
+    int compressedBytes;
+    try {
+      compressedBytes = context.compress(output.clear(), input.clear().put(value).flip());
+    } finally {
+      Reference.reachabilityFence(this);
+    }
     if (!isWorthwhile(compressedBytes, value.length)) {
       return null;
     }
