@@ -14,3 +14,5 @@ A range request from a node of 0.3.0, which has no tag, had the same mistake. No
 **Tests.** `LaggingStampTest.backupReadsAPartOfAKeyAfterALag` and `RangeProtocolTest.requestEndsBeforeTheTrailerOfItsFrame` failed before. `backup_of_large_key_hangs_after_clock_lag.py` fails on 0.4.0, and passes now.
 
 **Cost.** None.
+
+**With [one cluster clock](../cluster-clock.md).** The trailer is gone.

@@ -72,7 +72,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-12](VE-12.md) | The lag of two restarted nodes prolongs other nodes' values | fixed |
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
-| [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | fixed, with a documented limit |
+| [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | documented limit |
 | [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | fixed |
 | [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
@@ -87,7 +87,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-27](VE-27.md) | A delayed own copy lets a fallback store a refused write | fixed |
 | [VE-28](VE-28.md) | A jump of the stamp clock that arrives in small steps is not noticed | fixed |
 | [VE-29](VE-29.md) | A node that reboots cut off shows expired values to STALE reads | fixed, with a documented limit |
-| [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | fixed |
+| [VE-30](VE-30.md) | Two rebooted nodes that meet first prolong the values of an unconfirmed cluster | redefined by the contract |
 | [VE-31](VE-31.md) | Reads of a key with many markers stalled other keys | fixed |
 | [VE-32](VE-32.md) | One node that stops twice prolongs values | fixed |
 | [VE-33](VE-33.md) | A restarted sequence is refused after a context replaces its value | fixed |
@@ -97,8 +97,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-37](VE-37.md) | A link with a delay of over 2.5 s stalls the metadata log | fixed |
 | [VE-38](VE-38.md) | Two slow clocks of five erase an outage of all hosts | documented limit |
 | [VE-39](VE-39.md) | An outage of all hosts does not count if one was suspended | fixed, with a documented limit |
-| [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | fixed |
-| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | fixed, with a documented limit |
+| [VE-40](VE-40.md) | A recorded lag delays expiry after an outage of all hosts | redefined by the contract |
+| [VE-41](VE-41.md) | A hidden pause of two hosts prolongs the values just before it | fixed |
 | [VE-42](VE-42.md) | One replica that refuses every stamp fails a write | fixed |
 | [VE-43](VE-43.md) | A backward step of two hosts revives expired values in `STALE` reads | documented limit |
 | [VE-44](VE-44.md) | Two paused nodes that exchange no frames free their values early | fixed |
@@ -127,9 +127,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-67](VE-67.md) | After an upgrade, values that 0.4.0 had preserved survived their writer's delete | fixed where the key still has the original's marker |
 | [VE-68](VE-68.md) | During the upgrade, a coordinator of 0.4.0 hid a restart that got `OK` | fixed |
 | [VE-69](VE-69.md) | With one node down, the purge started too late, and the others refused writes | fixed |
-| [VE-70](VE-70.md) | An old disk made reads show an expired value again | partly fixed |
+| [VE-70](VE-70.md) | An old disk made reads show an expired value again | fixed |
 | [VE-71](VE-71.md) | A direct write that also went to an empty node was lost | fixed |
-| [VE-72](VE-72.md) | A clock fault hides a value up to 4 s before its expiry | no fix without a late expiry of every value |
+| [VE-72](VE-72.md) | A clock fault hides a value up to 4 s before its expiry | documented limit |
 | [VE-73](VE-73.md) | A slow network blocked a key whose values a consumer deletes | fixed |
 | [VE-74](VE-74.md) | A retry of a preserved value got `SUPERSEDED` | fixed |
 | [VE-75](VE-75.md) | A new epoch just before its deadline failed a sequence check | fixed |

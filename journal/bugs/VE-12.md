@@ -41,3 +41,5 @@ A second stop of both nodes is a limit, whose test is `secondStopOfThePairDoesNo
 `nodeThatKeptRunningCorrectsTheLagThatItsPartnerHasPublished` has the other order. `measurementOfOneTimelineShortensNoLagOfAnother` and `measurementErasesNoHiddenPauseOfTwoNodesOfItsTimeline` guard live values.
 
 Concurrent lags have [separate lengths](../copy-age.md#a-lag-that-shrinks), [however many there are](../copy-age.md#any-number-of-lags). `LagSourceTest.eachOfTenLagsKeepsItsLength` failed before.
+
+**With [one cluster clock](../cluster-clock.md).** No lag is recorded any more, so no other value is prolonged. An unconfirmed value itself expires late by the later downtime of its replicas.

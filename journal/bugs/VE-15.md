@@ -1,6 +1,6 @@
 # VE-15: A pause that is hidden from both clocks frees a value early
 
-Status: fixed, with a documented limit
+Status: documented limit
 
 **Found by** the simulation and a review of the design (a model).
 
@@ -42,3 +42,5 @@ On real processes, `clock_stops_change_expiry.py hidden-pause` missed 100 of 100
 This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
 
 No value is freed early any more. Reads still hide it early by the pause, by the proof above. `valueOfTwoNodesWithHiddenPausesOutlastsTheirPowerLoss` and `…OutlastsTheirClockCorrection` now check that both disks hold it for its whole TTL.
+
+**With [one cluster clock](../cluster-clock.md).** Receipts are gone. A write that two nodes acknowledge after a pause of both their clocks is now hidden early by that pause even without a reboot. It is still never freed early.

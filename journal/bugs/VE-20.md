@@ -37,3 +37,5 @@ and `LifecycleTest.savesTheStampClockAtACleanStop` failed without their fixes. `
 This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
 
 Both remainders are limits, by the proofs above. `rebootOfAllHostsUnderSlowClocksHidesNoValue` and `unsavedUptimeHidesNoValueWithoutCountingDowntime` check that the value is shown, and expires within one TTL.
+
+**With [one cluster clock](../cluster-clock.md).** A backward step of all wall clocks can again show an expired value, until its measured age has reached its TTL. A retry gets its whole TTL by design.

@@ -1,6 +1,6 @@
 # VE-30: Two rebooted nodes that meet first prolong the values of an unconfirmed cluster
 
-Status: fixed
+Status: redefined by the contract
 
 **Found by** the simulation, as seed 8115635 of 0.2.0 ([CK-1](CK-1.md)). An expired value returned 7 s after its TTL.
 
@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `LaggingStampTest.twoRebootedNodesThatMeetFirstProlongNoValueWhileNoClockIsConfirmed` failed without the fix. `clock_stops_change_expiry.py reboots-with-member-down` showed 100 of 100 expired values on 0.2.0, and passes.
 
 **Cost.** 8 bytes in the frames of an unconfirmed node.
+
+**With [one cluster clock](../cluster-clock.md).** The values are unconfirmed, so they expire late by the downtime of their replicas.

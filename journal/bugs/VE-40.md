@@ -1,6 +1,6 @@
 # VE-40: A recorded lag delays expiry after an outage of all hosts
 
-Status: fixed
+Status: redefined by the contract
 
 **Found by** the independent versions reviewer (a model), on real processes, also on 0.2.0. A pair rebooted for 30 s, took writes while cut off and rejoined. After a reboot of all hosts, quorum reads showed the values for 29 s after their TTL.
 
@@ -27,3 +27,5 @@ Such a value now follows the outage's measurement as every other does, also if m
 This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
 
 A history of offsets replaces the restore's difference. It says which outages preceded a lagging write, so `laggingValueEndsWithItsTtlAfterARestoreDuringTheStopAndAnOutage` passes together with both tests of the table.
+
+**With [one cluster clock](../cluster-clock.md).** A value that an isolated pair wrote is unconfirmed, so a later outage prolongs it.

@@ -1,6 +1,6 @@
 # VE-41: A hidden pause of two hosts prolongs the values just before it
 
-Status: fixed, with a documented limit
+Status: fixed
 
 **Found by** the independent reviewer of the changed checks (a model), on real processes. After a pause of 45 s, quorum reads showed 68 and 72 of 100 values 28 s after their expiry. 0.2.0 showed none.
 
@@ -94,3 +94,5 @@ Its second check found that a node did not pass such a receipt on to its partner
 A tester (a model) wrote `hidden_pause_prolongs_history.py`. Two of five nodes pause for 75 s, and the third replica is killed as the pause starts. It returns at once, or with `--late-start` after the pair has rejoined and restarted.
 Half of the 400 keys are history, and the pair has written sorted runs. On b5a6ce17, each variant showed all 400 expired values. With arrivals, none was shown in two runs of each, also after the pair restarted without the third replica.
 The 400 values written after the pause were shown over 25 s into their TTL of 75 s, and hidden 5 s after it.
+
+**With [one cluster clock](../cluster-clock.md).** A pause prolongs no earlier value any more, because nothing records it. The cost is the wider limit of [VE-15](VE-15.md).

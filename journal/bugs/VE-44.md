@@ -20,3 +20,5 @@ A rebooted partner also never sampled the paused node, so it took its own jump f
 `clock_stops_change_expiry.py hidden-pause-and-broken-link` failed on 12269974, and passes.
 
 **Cost.** A hidden pause of over a second opens a connection to each member, which closes after 2 idle minutes. No watermark advances while that node cannot reach one of them.
+
+**With [one cluster clock](../cluster-clock.md).** The values are not freed early, but they are hidden early, as in [VE-15](VE-15.md).

@@ -44,3 +44,5 @@ That hides an acknowledged value in the second history. A refusal by the replica
 
 `LateSequenceTest.expiredHigherSequenceKeepsALowerOneThatWasWrittenDuringTheSamePartition` replaces the test that expected the loss.
 `KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted. Without the fix, seed 800000003 of `LONG_OUTAGES` failed.
+
+**With [one cluster clock](../cluster-clock.md).** The lag needs slow wall clocks at the reboot, or a pause by a hypervisor. A retry after its period is a new write by the contract, which is no fix.

@@ -1,6 +1,6 @@
 # VE-70: An old disk made reads show an expired value again
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the simulation, in seed 943000264 of a build between 31f376f2 and the fix of [VE-68](VE-68.md). Whether 0.4.0 has it was not run.
 
@@ -24,3 +24,5 @@ A timeline's id does not show whether a clock descends from it, so no shorter fo
 
 **Review of the documented limit.** A reviewer (a model) that did not write it compared `docs/time.md` with that of 0.4.0. **No promise was narrowed**: the row for a hypervisor's pause is unchanged, and another row of early hiding is gone.
 The case that this fix adds to that row needs a reboot of one of the pair before they rejoin, which the row of 0.4.0 already names.
+
+**With [one cluster clock](../cluster-clock.md).** There are no timelines. `LaggingStampTest.oldDiskRevivesNoExpiredValueAfterManyReboots` was its expected failure.

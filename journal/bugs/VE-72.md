@@ -1,6 +1,6 @@
 # VE-72: A clock fault hides a value up to 4 s before its expiry
 
-Status: no fix without a late expiry of every value
+Status: documented limit
 
 **Found by** an independent review of the documented limits (a model). 0.4.0 has it too.
 
@@ -17,3 +17,5 @@ The delay applies to every value without any fault, so a TTL of 1 s would last 5
 **Test.** `LaggingStampTest.valueLastsForItsTtlAfterAShortHiddenPause` is expected to fail.
 
 **Review of the documented limit.** A reviewer (a model) that did not write it compared `docs/time.md` with that of 0.4.0. **No promise was narrowed**: 0.4.0 has the same sentence on the 4 s, so the row stays among the limits.
+
+**With [one cluster clock](../cluster-clock.md).** It is now the short case of [VE-15](VE-15.md).

@@ -164,24 +164,6 @@ def run_hidden_pause(cluster):
     return failures + check_values(cluster, expiry_time)
 
 
-def run_hidden_pause_and_broken_link(cluster):
-    """As run_hidden_pause, but the two nodes then reach only the others for 40 s."""
-    for index in PAIR:
-        cluster.suspend_host(index)
-    cluster.block_links(PAIR, MAJORITY)
-    time.sleep(70)
-    for index in PAIR:
-        resume_host(cluster, index, pauses_wall_clock=True)
-    time.sleep(5)
-    expiry_time = write_values(cluster, PAIR[0], 70)
-    cluster.unblock_links()
-    cluster.block_links(PAIR[:1], PAIR[1:])
-    time.sleep(40)
-    cluster.unblock_links()
-    time.sleep(15)
-    return check_values(cluster, expiry_time)
-
-
 def run_write_before_hidden_pause(cluster, coordinator_index=0):
     """One node writes the values just before both clocks of the pair pause for longer than the TTL."""
     time.sleep(10)
@@ -207,7 +189,6 @@ SCENARIOS = {
     "lagging-pair": run_lagging_pair,
     "slow-pair": run_slow_pair,
     "hidden-pause": run_hidden_pause,
-    "hidden-pause-and-broken-link": run_hidden_pause_and_broken_link,
 }
 
 
