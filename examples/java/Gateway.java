@@ -77,7 +77,7 @@ public final class Gateway {
     // One key per report. The hash tag keeps a vehicle's keys together, and the fixed width sorts
     // them by time, so a range read finds both the history and the latest report.
     String key = String.format(Locale.ROOT, "vehicle:{%d}:report:%013d", vehicleId, reportTimeMs);
-    // With a writer and a sequence, a retry changes nothing.
+    // With a writer and a sequence, a retry adds no sibling.
     WriteOptions options = WriteOptions.ofWriter("vehicle-" + vehicleId, reportTimeMs);
     return putWithRetries(client, key, report, options.withTtl(REPORT_TTL), 1);
   }

@@ -12,7 +12,7 @@ const MAX_ATTEMPT_COUNT = 8;
 function createReportPut(vehicleId, reportTimeMs, report) {
   // The hash tag keeps a vehicle's keys together, and the fixed width sorts them by time.
   const key = `vehicle:{${vehicleId}}:report:${String(reportTimeMs).padStart(13, "0")}`;
-  // With a writer and a sequence, a retry changes nothing.
+  // With a writer and a sequence, a retry adds no sibling.
   const identity = ["WRITER", `vehicle-${vehicleId}`, "SEQ", reportTimeMs];
   return [key, report, ...identity, "TTL", REPORT_TTL_SECONDS];
 }

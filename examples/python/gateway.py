@@ -31,7 +31,7 @@ def create_report_put(vehicle_id, report_time_ms, report):
     # One key per report. The hash tag keeps a vehicle's keys together, and the fixed width sorts
     # them by time, so a range read finds both the history and the latest report.
     key = f"vehicle:{{{vehicle_id}}}:report:{report_time_ms:013}"
-    # With a writer and a sequence, a retry changes nothing.
+    # With a writer and a sequence, a retry adds no sibling.
     identity = ("WRITER", f"vehicle-{vehicle_id}", "SEQ", report_time_ms)
     return (key, report, *identity, "TTL", REPORT_TTL_SECONDS)
 

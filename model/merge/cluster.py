@@ -542,8 +542,7 @@ class Simulation:
                 ):
                     replacers.append(other)
             if attempt.dot in other.shown_dots and (
-                has_lag
-                or any(copy.time <= other.context_time and attempt.time <= copy.get_bound() for copy in copies)
+                has_lag or any(copy.time <= other.context_time and attempt.time <= copy.get_bound() for copy in copies)
             ):
                 replacers.append(other)
         return replacers

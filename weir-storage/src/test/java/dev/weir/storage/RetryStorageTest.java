@@ -11,6 +11,8 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,31 @@ class RetryStorageTest extends RunTestBase {
     if (!isInRun) {
       assertThat(countSegmentFiles()).as("other segments have expired").isLessThan(fileCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryMovesAReportOutOfItsRunOnlyAfterTheFlush(boolean isFlushed) throws IOException {
+    for (int i = 0; i < 10; i++) {
+      applyDeltas(createReports());
+    }
+    if (isFlushed) {
+      fixture.writeCheckpoint();
+    }
+    Map<Key, KeyState> retries = new HashMap<>();
+    for (int vehicleId = 0; vehicleId < VEHICLE_COUNT; vehicleId++) {
+      Version first = createReport(vehicleId, 0).versions().get(0);
+      long timeMs = first.timestampMs() + 1_000;
+      retries.put(getReportKey(vehicleId, 0), createPut(first.dot(), timeMs, timeMs + TTL_MS, 500));
+    }
+
+    applyDeltas(retries);
+    fixture.writeCheckpoint();
+
+    assertThat(countRows()).isEqualTo(isFlushed ? VEHICLE_COUNT : 0);
+    assertThat(fixture.read(0, getReportKey(0, 0)).versions())
+        .isEqualTo(retries.get(getReportKey(0, 0)).versions());
+    verifyAcrossPowerLoss();
   }
 
   private long countSegmentFiles() throws IOException {
