@@ -121,7 +121,7 @@ class FrameFuzzTest {
                 .restoreEntries(
                     cluster.getView(),
                     partitionIndex,
-                    new RestorePage(page, new BackupSource(1, 0, false))));
+                    new RestorePage(page, new BackupSource(1, 0, BackupSource.NO_OFFSET))));
     var range = new Response<RangeResult>();
     var query = new RangeQuery(Key.of("{key0}"), KeyRange.ALL, 3);
     first
@@ -244,7 +244,9 @@ class FrameFuzzTest {
 
     threeNodes.callNode(first, node -> node.getBackup().readPage(threeNodes.getView(), 0, null));
     var entry = new KeyEntry(Key.of("key"), RepairFixture.createWrite("writer", 1, 1));
-    var body = new RestorePage(new BackupPage(List.of(entry), null), new BackupSource(1, 0, false));
+    var body =
+        new RestorePage(
+            new BackupPage(List.of(entry), null), new BackupSource(1, 0, BackupSource.NO_OFFSET));
     int partitionIndex = threeNodes.getView().getPartitionIndex(entry.key().getSlot());
     threeNodes.callNode(
         first, node -> node.getBackup().restoreEntries(threeNodes.getView(), partitionIndex, body));

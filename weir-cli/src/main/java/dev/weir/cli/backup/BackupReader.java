@@ -2,8 +2,6 @@ package dev.weir.cli.backup;
 
 import dev.weir.cli.api.CommandException;
 import dev.weir.core.request.backup.BackupPage;
-import dev.weir.core.request.backup.RestorePage;
-import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.KeyState;
@@ -17,7 +15,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +30,6 @@ import java.util.function.Predicate;
 public final class BackupReader {
   /** The key is the number of later backups in the chain. */
   private final Map<Integer, List<PartitionFile>> filesByAge = new TreeMap<>();
-
-  /** By file: the earliest start of the later backups in its chain. */
-  private final Map<PartitionFile, Long> maxStartTimesMs = new HashMap<>();
 
   private final Instant startedAt;
 
@@ -56,12 +50,9 @@ public final class BackupReader {
       List<Shard> chain = shard.readChain();
       for (int partitionIndex : shard.listPartitions()) {
         if (selectedPartitions.contains(partitionIndex)) {
-          long maxStartMs = Long.MAX_VALUE;
+
           for (int age = 0; age < chain.size(); age++) {
-            PartitionFile file = chain.get(age).getFile(partitionIndex);
-            getFiles(age).add(file);
-            maxStartTimesMs.put(file, maxStartMs);
-            maxStartMs = Math.min(maxStartMs, chain.get(age).getStartTime().toEpochMilli());
+            getFiles(age).add(chain.get(age).getFile(partitionIndex));
           }
           missingPartitions.remove(partitionIndex);
         }
@@ -90,25 +81,18 @@ public final class BackupReader {
     return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
   }
 
-  /** {@code presumedReplacedCount} values were skipped because a floor covers them. */
+  /** {@code presumedReplacedCount} values were skipped or removed as presumed replaced. */
   public record RestoreResult(BackupResult backup, long presumedReplacedCount) {}
 
-  public RestoreResult restoreFiles(
-      ParallelPass pass, RestoreTarget cluster, boolean hasNewOrigin) {
+  public RestoreResult restoreFiles(ParallelPass pass, RestoreTarget cluster) {
     var presumedReplacedCount = new LongAdder();
     Function<PartitionFile, FileRestore> createRestore =
         file ->
             new FileRestore(
                 file,
                 cluster.getPartitionCount(),
-                (partitionIndex, body) -> {
-                  BackupSource source =
-                      hasNewOrigin
-                          ? body.source().withNewOrigin()
-                          : orderInChain(file, body.source());
-                  presumedReplacedCount.add(
-                      cluster.restorePage(partitionIndex, new RestorePage(body.page(), source)));
-                });
+                (partitionIndex, body) ->
+                    presumedReplacedCount.add(cluster.restorePage(partitionIndex, body)));
     try {
       Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringWrites;
       ParallelPass.Totals persistent =
@@ -128,11 +112,6 @@ public final class BackupReader {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);
     }
-  }
-
-  /** After a backward step of the wall clocks, {@code file} would seem to follow a rollback. */
-  private BackupSource orderInChain(PartitionFile file, BackupSource source) {
-    return source.limitStartTime(maxStartTimesMs.getOrDefault(file, Long.MAX_VALUE));
   }
 
   /** A replaced value is then skipped, instead of being restored, saved and removed again. */

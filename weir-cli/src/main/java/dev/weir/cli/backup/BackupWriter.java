@@ -87,8 +87,7 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
               cluster.getClusterTime(),
               cluster.getStampOffsetMs(),
               link);
-      boolean mayPrecedeUpgrade = previous == null && !cluster.hasChangeFeed();
-      return Shard.create(directory, mayPrecedeUpgrade ? manifest.toFormat2() : manifest);
+      return Shard.create(directory, manifest);
     }
     Shard shard = Shard.read(directory, Shard.INCOMPLETE_NAME);
     if (!shard.manifest().clusterId().equals(cluster.getClusterId())) {
@@ -97,6 +96,10 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     if (!shard.manifest().previous().equals(link)) {
       throw new CommandException(
           directory + " holds an incomplete backup with another --since; use a new --dir");
+    }
+    if (shard.manifest().formatVersion() != BackupManifest.FORMAT_VERSION) {
+      throw new CommandException(
+          directory + " holds an incomplete backup of an earlier release; use a new --dir");
     }
     if (!resumes) {
       throw new CommandException(
@@ -109,15 +112,12 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
   private BackupResult writeShard(Shard shard, @Nullable Shard previous) throws IOException {
     List<PartitionFile> files = shard.listPartitions().stream().map(shard::getFile).toList();
     ParallelPass.Totals totals;
-    boolean spansUpgrade;
+
     try {
       awaitHints(shard);
       totals =
           pass.run(
               "backed up", files, (file, counter) -> writeUnlessIntact(file, previous, counter));
-      spansUpgrade =
-          shard.manifest().formatVersion() < BackupManifest.FORMAT_VERSION
-              && cluster.checkChangeFeedSupport();
     } catch (CursorExpiredException e) {
       throw new CommandException(
           previous == null
@@ -132,18 +132,9 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
     shard.markComplete();
     String gap = shard.readGap();
     if (gap != null) {
-      String nextBackup =
-          files.stream().allMatch(PartitionFile::hasCursor)
-              ? "a backup --since this one"
-              : "a full backup in a new --dir";
       throw new CommandException(
-          "%s can be restored, and has every write that got OK, but %s; once they are delivered, take %s"
-              .formatted(shard.directory(), gap, nextBackup));
-    }
-    if (spansUpgrade) {
-      throw new CommandException(
-          "%s can be restored by this release, but the upgrade ended during the backup, so release 0.3.0 may be unable to restore it; take a full backup in a new --dir"
-              .formatted(shard.directory()));
+          "%s can be restored, and has every write that got OK, but %s; once they are delivered, take a backup --since this one"
+              .formatted(shard.directory(), gap));
     }
     return new BackupResult(shard.getStartTime(), totals);
   }
@@ -189,23 +180,13 @@ public record BackupWriter(PageClient cluster, ParallelPass pass) {
       return new IncrementSource(cluster, file, previous.getFile(partitionIndex));
     }
     var source = new PartitionSource(cluster, partitionIndex);
-    var start = new FileStart(file);
-    if (!cluster.hasChangeFeed()) {
-      start.recordClocks(
-          file.manifest()
-              .toSource(/* isFormat1= */ false)
-              .withStart(cluster.getClusterTime().toEpochMilli(), cluster.getStampOffsetMs()));
-      file.writeStart(start);
-      return source;
-    }
     SlotRange slots = SlotRange.ofPartition(partitionIndex, cluster.getPartitionCount());
     ChangedStates first = cluster.readChanges(slots, PageClient.NOW_CURSOR, 0);
-    start.recordClocks(first.source());
+
     return afterKey -> {
       BackupPage page = source.readPage(afterKey);
       if (page.lastKey() == null) {
-        file.writeCursor(cluster.confirmExport(slots, first.cursor(), start));
-        file.writeStart(start);
+        file.writeCursor(cluster.confirmExport(slots, first.cursor()));
       }
       return page;
     };

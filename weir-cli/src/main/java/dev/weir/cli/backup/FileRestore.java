@@ -2,11 +2,9 @@ package dev.weir.cli.backup;
 
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.RestorePage;
-import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
-import dev.weir.server.backup.BackupManifest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,17 +19,11 @@ final class FileRestore {
   private final PartitionFile file;
   private final BiConsumer<Integer, RestorePage> sender;
   private final RestoreRequests requests;
-  private final PageStamps stamps = new PageStamps();
 
   /** By the index of a part in the file, its key's metadata; null until a page may be a part. */
   private @Nullable Map<Long, KeyState> partMetadata;
 
   private long entryIndex;
-
-  /** The value of {@link #partMetadata} for the last part, and what its requests carry instead. */
-  private KeyState lastMetadata = KeyState.EMPTY;
-
-  private KeyState limitedMetadata = KeyState.EMPTY;
 
   /** {@code sender} gets each request with the index of its partition in the target. */
   FileRestore(PartitionFile file, int partitionCount, BiConsumer<Integer, RestorePage> sender) {
@@ -53,12 +45,9 @@ final class FileRestore {
             KeyState metadata = partMetadata == null ? null : partMetadata.get(entryIndex);
             entryIndex++;
             if (isSelected.test(metadata == null ? entry.state() : metadata)) {
-              addEntry(entry, metadata, body.source());
+              requests.addEntry(entry, metadata, body.source());
               selected.add(entry);
             }
-          }
-          if (!file.manifest().previous().equals(BackupManifest.Previous.NONE)) {
-            stamps.finishPage(page);
           }
           if (page.lastKey() == null) {
             requests.finishLargeKey(body.source());
@@ -68,20 +57,6 @@ final class FileRestore {
           }
           counter.accept(new BackupPage(selected, page.lastKey()));
         });
-  }
-
-  private void addEntry(KeyEntry entry, @Nullable KeyState metadata, BackupSource source) {
-    if (metadata == null) {
-      requests.addEntry(
-          new KeyEntry(entry.key(), stamps.limitWriters(entry.state(), source)), null, source);
-      return;
-    }
-    // All parts of a key carry the same metadata.
-    if (!metadata.equals(lastMetadata)) {
-      lastMetadata = metadata;
-      limitedMetadata = stamps.limitWriters(metadata, source);
-    }
-    requests.addEntry(entry, limitedMetadata, source);
   }
 
   private Map<Long, KeyState> readPartMetadata() {

@@ -3,14 +3,12 @@ package dev.weir.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.server.backup.SlotRange;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class HintDelivery {
   static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  private static final Set<String> REMOVED_STATES = Set.of("lost", "absent");
-
   private final PageClient cluster;
   private final NavigableSet<Integer> pendingPartitions;
   private final long checkId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-  private final long startNanos = System.nanoTime();
+
   private int pollIndex;
 
   HintDelivery(PageClient cluster, SlotRange slots) {
@@ -35,8 +31,7 @@ final class HintDelivery {
 
   /** Asks the cluster once, and returns why such a write may be missing, or null if none is. */
   @Nullable String findGap() {
-    List<String> nodes =
-        cluster.checkCompletenessSupport() ? listUndeliveredNodes() : listNodesFromStatus();
+    List<String> nodes = listUndeliveredNodes();
     return nodes.isEmpty()
         ? null
         : "writes that got HINTED may be only on %s, which are down or have not delivered them"
@@ -70,26 +65,5 @@ final class HintDelivery {
     }
     pendingPartitions.retainAll(gapPartitions);
     return List.copyOf(nodes);
-  }
-
-  /** Releases before 0.4.1 do not report whether a hint lacks only its third copy. */
-  private List<String> listNodesFromStatus() {
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    List<String> nodes = new ArrayList<>();
-    List<JsonNode> silentNodes = new ArrayList<>();
-    for (JsonNode node : cluster.getStatus().required("nodes")) {
-      if (!node.hasNonNull("report")) {
-        if (!REMOVED_STATES.contains(node.path("state").asText())) {
-          silentNodes.add(node);
-        }
-      } else if (node.at("/report/hint_key_count").asLong() > 0
-          && node.findPath("hint_age_ms").asLong(Long.MAX_VALUE) >= elapsedMs) {
-        nodes.add(node.path("name").asText());
-      }
-    }
-    if (silentNodes.size() > 1) {
-      silentNodes.forEach(node -> nodes.add(node.path("name").asText()));
-    }
-    return nodes;
   }
 }

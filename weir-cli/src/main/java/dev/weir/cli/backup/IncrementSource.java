@@ -26,7 +26,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
   private final PageClient cluster;
   private final PartitionFile file;
   private final PartitionFile previous;
-  private final FileStart start;
+
   private final Queue<LargeKeySource> largeKeys = new ArrayDeque<>();
   private String cursor;
   private boolean hasRead;
@@ -37,12 +37,12 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     this.cluster = cluster;
     this.file = file;
     this.previous = previous;
-    this.start = new FileStart(file);
+
     this.cursor = previous.readCursor();
   }
 
   private static long getStartStampMs(PartitionFile file) {
-    BackupSource source = file.manifest().toSource(/* isFormat1= */ false);
+    BackupSource source = file.manifest().toSource();
     return source.startedAtMs()
         + (source.stampOffsetMs() == BackupSource.NO_OFFSET ? 0 : source.stampOffsetMs());
   }
@@ -55,11 +55,11 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
     }
     SlotRange slots = SlotRange.ofPartition(file.partitionIndex(), cluster.getPartitionCount());
     if (hasLargeKey) {
-      cursor = cluster.confirmExport(slots, cursor, start);
+      cursor = cluster.confirmExport(slots, cursor);
       hasLargeKey = false;
     }
     if (hasRead && CursorFlags.isCaughtUp(cursor)) {
-      file.writeStart(start);
+
       file.writeCursor(cursor);
       return new BackupPage(List.of(), null);
     }
@@ -76,7 +76,7 @@ final class IncrementSource implements PartitionFileWriter.PageSource {
             getStartStampMs(file),
             getStartStampMs(previous));
     hasRead = true;
-    start.recordClocks(changes.source());
+
     cursor = changes.cursor();
     if (CursorFlags.hasBacklog(cursor)) {
       progressNanos = System.nanoTime();

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * while they are idle, and nothing of the source's hints.
  *
  * <p>Invariant: a reported time was reached before a check that found the same target cluster, with
- * a quorum for each partition and no data loss since the streams began their copies. A target of
- * release 0.4.0 shows only its cluster id, which suffices for the lag and for no wait request.
+ * a quorum for each partition and no data loss since the streams began their copies.
  *
  * <p>A probe shows no rollback to a snapshot from after the previous one. The streams therefore
  * repeat the pages since that probe after a restart of a node, and only the positions that a probe
@@ -35,7 +34,9 @@ final class LinkMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Stands for the probe of a target that cannot report a loss, and so may have had one. */
+  /**
+   * Release 0.4.1 saved this for a target that could not report a loss, and so may have had one.
+   */
   private static final String UNCHECKED_CURSOR = "unchecked";
 
   /** The source had no undelivered hint of {@code requestIds} at {@code nanos}. */
@@ -143,32 +144,21 @@ final class LinkMonitor {
               .min()
               .orElseThrow();
     }
-    boolean isConfirmed;
-    boolean hasRestart = false;
-    boolean isUnchecked = cursor.equals(UNCHECKED_CURSOR);
-    if (isUnchecked && target.checkCompletenessSupport()) {
+    if (cursor.equals(UNCHECKED_CURSOR)) {
       recordLoss("release 0.4.0 did not report losses");
       return;
     }
-    if (!isUnchecked && (!cursor.isEmpty() || target.checkCompletenessSupport())) {
-      ChangedStates probe =
-          target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
-      cursor = probe.cursor();
-      hasRestart = probe.hasRestart();
-      isConfirmed = CursorFlags.isCaughtUp(cursor);
-    } else {
-      // The feed of release 0.4.0 reports no loss. Reading the layout has checked the cluster id.
-      target.requireRestoreSupport();
-      cursor = UNCHECKED_CURSOR;
-      isConfirmed = true;
-    }
+    ChangedStates probe =
+        target.skipChanges(slots, cursor.isEmpty() ? PageClient.NOW_CURSOR : cursor);
+    cursor = probe.cursor();
+    boolean isConfirmed = CursorFlags.isCaughtUp(cursor) && !probe.hasRestart();
     synchronized (this) {
       targetCursor = cursor;
-      if (hasRestart) {
+      if (probe.hasRestart()) {
         for (int index = 0; index < streams.size(); index++) {
           streams.get(index).rewindTo(checkpoints.get(index));
         }
-        isConfirmed = false;
+
       } else {
         checkpoints = positions;
       }
@@ -180,7 +170,7 @@ final class LinkMonitor {
       hasPosition = true;
       notifyAll();
     }
-    if (cursor.equals(UNCHECKED_CURSOR) || !CursorFlags.hasBacklog(cursor)) {
+    if (!CursorFlags.hasBacklog(cursor)) {
       Polling.sleep(CHECK_INTERVAL);
     }
   }
@@ -234,13 +224,6 @@ final class LinkMonitor {
   }
 
   private @Nullable String findGap(HintDelivery hints) {
-    try {
-      if (!target.checkCompletenessSupport()) {
-        return "the standby cannot show that it has lost nothing until all its members run 0.4.1";
-      }
-    } catch (CommandException e) {
-      return "cannot check the standby: " + e.getMessage();
-    }
     try {
       return hints.findGap();
     } catch (CommandException e) {

@@ -17,6 +17,7 @@ import dev.weir.core.ring.Placement;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
+import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.backup.SlotRange;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public class PageClient {
   private final String clusterId;
   private final long stampOffsetMs;
   private final long clockOffsetMs;
+  private final int formatVersion;
   private final AtomicLong layoutTimeNanos = new AtomicLong(System.nanoTime());
   private final Map<NodeAddress, Long> failureTimesNanos = new ConcurrentHashMap<>();
   private final Set<NodeAddress> holdAddresses = ConcurrentHashMap.newKeySet();
@@ -73,8 +75,6 @@ public class PageClient {
   /** Until then a link's requests get {@link #REQUEST_TIMEOUT}. */
   private volatile long busyUntilNanos = System.nanoTime();
 
-  private volatile boolean hasChangeFeed;
-  private volatile boolean hasCompletenessChecks;
   private volatile List<List<NodeAddress>> replicas = List.of();
   private final @Nullable ClusterSeeds linkSeeds;
 
@@ -93,69 +93,25 @@ public class PageClient {
     stampOffsetMs = layout.path("stamp_offset_ms").asLong(BackupSource.NO_OFFSET);
     long nowMs = System.currentTimeMillis();
     clockOffsetMs = layout.path("time_ms").asLong(nowMs) - nowMs;
-    adoptLayout(layout);
-  }
-
-  /** A feature that one node reports is on in all members, and stays on. */
-  private synchronized void adoptLayout(JsonNode layout) {
-    hasChangeFeed |= layout.path("change_feed").asBoolean();
-    hasCompletenessChecks |= layout.path("completeness_checks").asBoolean();
+    formatVersion = layout.path("format_version").asInt();
     replicas = parseReplicas(layout);
   }
 
   /**
-   * Returns the cluster's wall time. A restore derives cover bounds from it, so a fast host clock
-   * must not set it.
+   * Returns the cluster's wall time. A restore derives the source's stamp clock from it, so a fast
+   * host clock must not set it.
    */
   Instant getClusterTime() {
     return Instant.ofEpochMilli(System.currentTimeMillis() + clockOffsetMs);
   }
 
-  /** Returns whether every member runs release 0.4.1 or later. */
-  boolean checkCompletenessSupport() {
-    if (!hasCompletenessChecks) {
-      reloadLayout();
-    }
-    return hasCompletenessChecks;
-  }
-
-  /** Nodes of release 0.3.0 would accept a page, and remove values that it has not replaced. */
-  void requireRestoreSupport() {
-    if (!checkChangeFeedSupport()) {
+  /** The nodes of an earlier release would give the writers an origin, or fail to decode a page. */
+  void requireCurrentFormat() {
+    if (formatVersion < BackupManifest.FORMAT_VERSION) {
       throw new CommandException(
-          "a restore needs every member on release 0.4.0 or later; finish the upgrade, whose"
-              + " progress `weir status` shows, and retry");
+          "%s runs a release before 0.5.0, which cannot merge this command's pages; upgrade that cluster first"
+              .formatted(seed.address()));
     }
-  }
-
-  /** As {@link #hasChangeFeed}, but it asks the cluster again while that is false. */
-  boolean checkChangeFeedSupport() {
-    if (!hasChangeFeed) {
-      reloadLayout();
-    }
-    return hasChangeFeed;
-  }
-
-  private void reloadLayout() {
-    adoptLayout(getFromCluster(LAYOUT_PATH));
-  }
-
-  JsonNode getStatus() {
-    return getFromCluster("/v1/status");
-  }
-
-  private JsonNode getFromCluster(String path) {
-    return callWithRetries(
-        0,
-        client -> {
-          JsonNode layout = client.get(LAYOUT_PATH);
-          if (!layout.path("cluster_id").asText().equals(clusterId)) {
-            throw new CommandException(
-                "%s has cluster_id %s, expected %s"
-                    .formatted(client.address(), layout.path("cluster_id").asText(), clusterId));
-          }
-          return path.equals(LAYOUT_PATH) ? layout : client.get(path);
-        });
   }
 
   /** Returns the gaps of {@link dev.weir.core.request.backup.DeliveryCheck#findGaps}. */
@@ -202,22 +158,14 @@ public class PageClient {
     return readChanges(slots, cursor, Map.of("probe", true));
   }
 
-  /**
-   * Returns {@code cursor} so that it also expires if a state that was exported since is lost, and
-   * records the reply's clocks in {@code start}.
-   */
-  String confirmExport(SlotRange slots, String cursor, FileStart start) {
-    if (!hasCompletenessChecks) {
-      return cursor;
-    }
+  /** Returns {@code cursor} so that it also expires if a state that was exported since is lost. */
+  String confirmExport(SlotRange slots, String cursor) {
     Set<String> holders =
         soleHolders.getOrDefault(
             SlotRange.getPartitionIndex(slots.first(), getPartitionCount()), Set.of());
-    ChangedStates reply =
-        readChanges(
-            slots, cursor, Map.of("confirm", true, "sole_holders", String.join(",", holders)));
-    start.recordClocks(reply.source());
-    return reply.cursor();
+    return readChanges(
+            slots, cursor, Map.of("confirm", true, "sole_holders", String.join(",", holders)))
+        .cursor();
   }
 
   private <T> T acceptExport(
@@ -237,10 +185,6 @@ public class PageClient {
 
   long getStampOffsetMs() {
     return stampOffsetMs;
-  }
-
-  boolean hasChangeFeed() {
-    return hasChangeFeed;
   }
 
   Duration getTimeout() {
@@ -276,17 +220,12 @@ public class PageClient {
     return readChanges(slots, cursor, blockMs > 0 ? Map.of("block", blockMs) : Map.of());
   }
 
-  /**
-   * As {@link #readChanges}, but the changes before {@code startStampMs} yield to clients, from
-   * release 0.4.1 on.
-   */
+  /** As {@link #readChanges}, but the changes before {@code startStampMs} yield to clients. */
   ChangedStates readIncrementPage(
       SlotRange slots, String cursor, long blockMs, long startStampMs, long previousStampMs) {
     Map<String, Object> options = new HashMap<>(blockMs > 0 ? Map.of("block", blockMs) : Map.of());
-    if (hasCompletenessChecks) {
-      options.put("yield_before", startStampMs);
-      options.put("previous_stamp", previousStampMs);
-    }
+    options.put("yield_before", startStampMs);
+    options.put("previous_stamp", previousStampMs);
     return readChanges(slots, cursor, options);
   }
 
@@ -327,7 +266,7 @@ public class PageClient {
   }
 
   BackupPage checkRestore(int partitionIndex, RestoreCheck check) {
-    requireRestoreSupport();
+
     byte[] body = check.toBytes();
     return callWithRetries(
         partitionIndex,
@@ -338,9 +277,11 @@ public class PageClient {
                 BackupPage::fromBytes));
   }
 
-  /** Returns once the entries are durable on a quorum, with the count of values below a floor. */
+  /**
+   * Returns once the entries are durable on a quorum, with the count of values presumed replaced.
+   */
   long restorePage(int partitionIndex, RestorePage page) {
-    requireRestoreSupport();
+
     byte[] bytes = page.toBytes();
     return callWithRetries(
             partitionIndex,
@@ -470,7 +411,7 @@ public class PageClient {
       client
           .getIfAvailable(LAYOUT_PATH)
           .filter(layout -> layout.path("cluster_id").asText().equals(clusterId))
-          .ifPresent(this::adoptLayout);
+          .ifPresent(layout -> replicas = parseReplicas(layout));
     }
   }
 

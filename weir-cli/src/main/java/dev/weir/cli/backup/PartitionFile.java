@@ -15,15 +15,14 @@ import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One partition of a backup, as {@link PartitionFileWriter} writes it. Memory use is one page. */
 record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
-  private static final int START_BYTES = 3 * Long.BYTES;
 
   void writePages(PartitionFileWriter.PageSource source) {
     try {
@@ -43,57 +42,6 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
     }
   }
 
-  /**
-   * Saves the result of {@code start}, unless the manifest has it. Call it before the last page.
-   */
-  void writeStart(FileStart start) {
-    BackupSource source = start.getSource();
-    try {
-      if (source.equals(manifest.toSource(/* isFormat1= */ false))) {
-        Files.deleteIfExists(getStartPath());
-      } else {
-        DurableFiles.replaceFile(
-            getStartPath(), encodeStart(source.startedAtMs(), source.stampOffsetMs()));
-      }
-    } catch (IOException e) {
-      throw new CommandException("cannot write " + getStartPath() + ": " + e, e);
-    }
-  }
-
-  private byte[] encodeStart(long startedAtMs, long stampOffsetMs) {
-    HashStream64 checksum =
-        PartitionFileWriter.startChecksum(manifest.formatFileHeader(partitionIndex));
-    return ByteBuffer.allocate(START_BYTES)
-        .putLong(startedAtMs)
-        .putLong(stampOffsetMs)
-        .putLong(checksum.putLong(startedAtMs).putLong(stampOffsetMs).getAsLong())
-        .array();
-  }
-
-  /** Returns the manifest's source with the times of {@link #writeStart}. */
-  private BackupSource readSource(boolean isFormat1) throws IOException {
-    BackupSource source = manifest.toSource(isFormat1);
-    if (!Files.exists(getStartPath())) {
-      return source;
-    }
-    byte[] bytes = Files.readAllBytes(getStartPath());
-    ByteBuffer input = ByteBuffer.wrap(Arrays.copyOf(bytes, START_BYTES));
-    long startedAtMs = input.getLong();
-    long stampOffsetMs = input.getLong();
-    requireValid(
-        Arrays.equals(bytes, encodeStart(startedAtMs, stampOffsetMs)),
-        "checksum mismatch in " + getStartPath().getFileName());
-    return source.withStart(startedAtMs, stampOffsetMs);
-  }
-
-  private Path getStartPath() {
-    return path.resolveSibling(path.getFileName() + ".start");
-  }
-
-  boolean hasCursor() {
-    return Files.exists(getCursorPath());
-  }
-
   String readCursor() {
     String header = manifest.formatFileHeader(partitionIndex);
     try {
@@ -104,9 +52,7 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
       return text.substring(header.length());
     } catch (IOException e) {
       throw new CommandException(
-          "--since needs a backup that was taken after the upgrade to this release, with its cursors: "
-              + e,
-          e);
+          "--since needs a backup of release 0.4.0 or later, with its cursors: " + e, e);
     }
   }
 
@@ -129,7 +75,7 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
       requireValid(
           Arrays.equals(input.readNBytes(expectedHeader.length), expectedHeader),
           "its header does not match its name and the manifest");
-      BackupSource source = readSource(/* isFormat1= */ false);
+      BackupSource source = manifest.toSource();
       BackupPage page;
       do {
         int length = input.readInt();
@@ -145,8 +91,8 @@ record PartitionFile(Path path, int partitionIndex, BackupManifest manifest) {
         } catch (IllegalArgumentException e) {
           throw createDamageError(String.valueOf(e.getMessage()));
         }
-        if (!source.isFormat1() && BackupPage.hasFormat1States(bytes)) {
-          source = readSource(/* isFormat1= */ true);
+        if (BackupPage.hasFormat1States(bytes)) {
+          source = source.withFlags(Set.of(BackupSource.Flag.FORMAT_1_STATES));
         }
         consumer.accept(new RestorePage(page, source));
       } while (page.lastKey() != null);

@@ -7,6 +7,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.cli.backup.ReplicationState.Cluster;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.server.backup.SlotRange;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -24,7 +26,11 @@ import java.util.concurrent.Executors;
 
 /** Runs the streams from one cluster to another, and saves their progress in a directory. */
 public record Replication(
-    ClusterSeeds sourceSeeds, ClusterSeeds targetSeeds, Path directory, PrintWriter log) {
+    ClusterSeeds sourceSeeds,
+    ClusterSeeds targetSeeds,
+    Set<BackupSource.Flag> flags,
+    Path directory,
+    PrintWriter log) {
   /** The most restore requests that one node queues. */
   private static final int SENDER_COUNT = 64;
 
@@ -109,7 +115,7 @@ public record Replication(
     ExecutorService threads = Executors.newCachedThreadPool();
     ExecutorService senders = Executors.newFixedThreadPool(SENDER_COUNT);
     try {
-      var standby = new RestoreTarget(target, directory, log);
+      var standby = new RestoreTarget(target, flags, directory, log);
       var monitor = new LinkMonitor(source, target, directory, log, saved);
       List<ReplicationStream> streams =
           saved.streams().stream()

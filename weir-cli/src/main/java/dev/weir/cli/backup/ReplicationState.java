@@ -30,7 +30,7 @@ public record ReplicationState(
    * What the link knows of the target as a whole.
    *
    * @param targetCursor of the target's change feed, which expires it after a data loss; empty
-   *     before the first check, or a placeholder while the target runs release 0.4.0
+   *     before the first check, or a placeholder of release 0.4.1
    * @param lossCount how often it has expired
    * @param answeredRequests the {@link WaitRequests} for which the target has every write that got
    *     {@code OK} or {@code HINTED} before the request

@@ -1,5 +1,6 @@
 package dev.weir.cli.backup;
 
+import dev.weir.cli.api.CommandException;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;
 import dev.weir.core.request.restore.BackupSource;
@@ -11,26 +12,27 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the pages of a restore or a replication link to a cluster. Thread-safe.
  *
- * <p>Invariant: before any replica gets a page, each value that it removes without an exact record
- * of its replacement is durable in {@link SavedValues}. See journal/bugs/BK-13.md.
+ * <p>Invariant: before any replica gets a page, each value that it removes without a record of a
+ * later replacement is durable in {@link SavedValues}. See journal/bugs/BK-13.md.
  */
 public final class RestoreTarget {
   private final PageClient cluster;
   private final SavedValues savedValues;
+  private final Set<BackupSource.Flag> flags;
 
-  public RestoreTarget(PageClient cluster, Path saveDirectory, PrintWriter log) {
+  /** Every page gets {@code flags}. Throws {@link CommandException} for an earlier release. */
+  public RestoreTarget(
+      PageClient cluster, Set<BackupSource.Flag> flags, Path saveDirectory, PrintWriter log) {
+    cluster.requireCurrentFormat();
+    this.flags = flags;
     this.cluster = cluster;
     savedValues = new SavedValues(saveDirectory, cluster.getClusterId(), log);
-  }
-
-  /** Throws {@link CommandException} during a rolling upgrade from release 0.3.0. */
-  public void requireRestoreSupport() {
-    cluster.requireRestoreSupport();
   }
 
   int getPartitionCount() {
@@ -43,7 +45,8 @@ public final class RestoreTarget {
   }
 
   /** As {@link PageClient#restorePage}. */
-  long restorePage(int partitionIndex, RestorePage body) {
+  long restorePage(int partitionIndex, RestorePage original) {
+    var body = new RestorePage(original.page(), original.source().withFlags(flags));
     List<KeyEntry> entries =
         body.page().entries().stream()
             .filter(it -> RestoreRule.canPresumeReplacement(it.state()))

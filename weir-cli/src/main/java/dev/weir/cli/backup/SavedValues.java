@@ -53,9 +53,7 @@ final class SavedValues {
     var page =
         new BackupPage(
             entries.stream()
-                .map(
-                    it ->
-                        new KeyEntry(it.key(), RestoreRule.exemptFromFloors(it.state(), holderId)))
+                .map(it -> new KeyEntry(it.key(), RestoreRule.detachValues(it.state(), holderId)))
                 .toList(),
             null);
     try {

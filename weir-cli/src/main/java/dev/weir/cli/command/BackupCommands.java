@@ -9,9 +9,11 @@ import dev.weir.cli.backup.CollectionHold;
 import dev.weir.cli.backup.PageClient;
 import dev.weir.cli.backup.ParallelPass;
 import dev.weir.cli.backup.RestoreTarget;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.server.backup.SlotRange;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,6 +134,8 @@ public final class BackupCommands {
             "Where values that are presumed replaced are saved before their removal. Default: --dir.")
     @Nullable Path saveDirectory;
 
+    @Mixin ClockJumpOption clockJump;
+
     @Override
     public void run() {
       ParallelPass pass = createPass();
@@ -141,15 +145,21 @@ public final class BackupCommands {
         return;
       }
       PageClient cluster = connectToCluster();
+      Set<BackupSource.Flag> flags = clockJump.toFlags();
+      if (hasNewOrigin) {
+        flags.add(BackupSource.Flag.NEW_ORIGIN);
+      }
       var target =
           new RestoreTarget(
-              cluster, saveDirectory == null ? directory : saveDirectory, pass.progressOutput());
-      target.requireRestoreSupport();
+              cluster,
+              flags,
+              saveDirectory == null ? directory : saveDirectory,
+              pass.progressOutput());
+
       var hold = new CollectionHold(cluster);
       try (hold) {
         reader.verifyFiles(pass);
-        printRestoreResult(
-            reader.restoreFiles(pass, target, hasNewOrigin), target.findSavedDirectory());
+        printRestoreResult(reader.restoreFiles(pass, target), target.findSavedDirectory());
       }
     }
 
@@ -163,7 +173,7 @@ public final class BackupCommands {
       String message = json.path("message").asText();
       if (count > 0) {
         message +=
-            "; skipped or removed %,d values as replaced by later writes. After a loss that raised no DATA_LOSS, restore the last backup before it with --new-origin"
+            "; skipped or removed %,d values that are presumed replaced. After a loss that raised no DATA_LOSS, restore the last backup before it with --new-origin"
                 .formatted(count);
       }
       if (savedDirectory != null) {

@@ -86,6 +86,8 @@ public final class ReplicationCommand {
         description = "Streams of a new --dir. Default: 8.")
     int streamCount = 8;
 
+    @Mixin ClockJumpOption clockJump;
+
     @Override
     public void run() {
       SlotRange range = SlotRange.parse(slots);
@@ -99,6 +101,7 @@ public final class ReplicationCommand {
       new Replication(
               new ClusterSeeds(hosts, this::createSourceClient),
               new ClusterSeeds(targets, this::createTargetClient),
+              clockJump.toFlags(),
               directory,
               options.spec.commandLine().getErr())
           .runStreams(range, streamCount);

@@ -170,8 +170,8 @@ class BackupFilesTest {
     assertRefused(file + " is damaged");
     Files.writeString(file, intact.replace("\"partition_count\" : 4", "\"partition_count\" : 0"));
     assertRefused(file + " is damaged");
-    Files.writeString(file, intact.replace("\"format_version\" : 3", "\"format_version\" : 4"));
-    assertRefused(file + " has format_version=4");
+    Files.writeString(file, intact.replace("\"format_version\" : 4", "\"format_version\" : 5"));
+    assertRefused(file + " has format_version=5");
     Files.writeString(file, intact.replace("2020", "2021"));
     assertRefused("does not match its name and the manifest");
   }

@@ -30,12 +30,13 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The order of a chain's files and pages decides which of a writer's sequences are replaced. */
+/** Neither the order of files and pages nor the wall clocks decide which sequences are replaced. */
 class ChainRestoreTest {
   private static final SlotRange ALL_SLOTS = new SlotRange(0, 16_383);
   private static final long START_MS = 1_800_000_000_000L;
@@ -79,14 +80,7 @@ class ChainRestoreTest {
 
   /** All disks return to snapshots, so both sequences have stamps below the backup's start. */
   @ParameterizedTest
-  @CsvSource({
-    "FULL, 0",
-    "FULL, 3600000",
-    "INCREMENT, 0",
-    "INCREMENT, 3600000",
-    "FORMAT_2, 0",
-    "FORMAT_2, 3600000"
-  })
+  @CsvSource({"FULL, 0", "FULL, 3600000", "INCREMENT, 0", "INCREMENT, 3600000"})
   void backupThatWasResumedAfterRollbackRevivesNoSequence(BackupKind kind, long resumeDelayMs)
       throws IOException {
     try (var node = new FakeNode("a1")) {
@@ -148,40 +142,22 @@ class ChainRestoreTest {
   }
 
   @Test
-  void damagedStartFileFailsRestoreAndIsWrittenAgainOnResume() throws IOException {
-    Path shardDirectory = BackupManifest.getDirectory(directory.resolve("resumed"), ALL_SLOTS);
-    Path startPath = shardDirectory.resolve("partition-00000.weir.start");
-    try (var node = new FakeNode("a1")) {
-      interruptBackup(node, BackupKind.FULL);
-      rollBackAndReplaceSequence(node, 0);
-      runBackup(node, "resumed", BackupKind.FULL);
-      byte[] bytes = Files.readAllBytes(startPath);
-      bytes[7] ^= 1;
-      Files.write(startPath, bytes);
-      var reader = new BackupReader(directory.resolve("resumed"), ALL_SLOTS);
-      assertThatThrownBy(() -> reader.verifyFiles(new ParallelPass(1, log)))
-          .hasMessageContaining("checksum mismatch in partition-00000.weir.start");
+  void forwardStepOfWallClocksDuringOneFileRevivesNoValue() throws IOException {
+    var none = BackupManifest.Previous.NONE;
+    writeBackup("earlier", START_MS, 0, none, createWrite(KEY, 1, START_MS + 10_000, -HOUR_MS));
+    writeBackup("later", START_MS + 30_000, 0, none, createWrite(KEY, 2, START_MS + 20_000, 0));
 
-      Files.move(
-          shardDirectory.resolve(BackupManifest.FILE_NAME),
-          shardDirectory.resolve(Shard.INCOMPLETE_NAME));
-      node.clocks = createClocks(START_MS + 60_000, -Version.MAX_CLOCK_SKEW_MS);
-      runBackup(node, "resumed", BackupKind.FULL);
-
-      assertThat(startPath).doesNotExist();
-      assertThat(reader.verifyFiles(new ParallelPass(1, log)).totals().keyCount()).isEqualTo(1);
-    }
+    assertThat(restoreSequences("later", "earlier")).containsExactly(2L);
   }
 
   private enum BackupKind {
     FULL,
-    INCREMENT,
-    FORMAT_2
+    INCREMENT
   }
 
   /** Leaves the incomplete backup "resumed", which started at {@link #START_MS}. */
   private void interruptBackup(FakeNode node, BackupKind kind) {
-    node.isUpgraded = kind != BackupKind.FORMAT_2;
+
     node.clocks = createClocks(START_MS - HOUR_MS, 0);
     runBackup(node, "previous", BackupKind.FULL);
     node.clocks = createClocks(START_MS, 0);
@@ -211,7 +187,7 @@ class ChainRestoreTest {
   }
 
   private static BackupSource createClocks(long wallMs, long offsetMs) {
-    return new BackupSource(0xa1, wallMs, /* isFormat1= */ false, offsetMs);
+    return new BackupSource(0xa1, wallMs, offsetMs);
   }
 
   private void runBackup(FakeNode node, String name, BackupKind kind) {
@@ -262,10 +238,10 @@ class ChainRestoreTest {
     long nowMs = START_MS + 2 * HOUR_MS;
     KeyState state = KeyState.EMPTY;
     try (var node = new FakeNode("b1")) {
-      var target = new RestoreTarget(new PageClient(node.createClient()), directory, log);
+      var target = new RestoreTarget(new PageClient(node.createClient()), Set.of(), directory, log);
       for (String name : names) {
         new BackupReader(directory.resolve(name), ALL_SLOTS)
-            .restoreFiles(new ParallelPass(1, log), target, false);
+            .restoreFiles(new ParallelPass(1, log), target);
       }
       for (RestorePage request : node.restoredPages) {
         var time = new WriteTime(nowMs, nowMs - 3_000, nowMs);

@@ -3,13 +3,9 @@ package dev.weir.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.Polling;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.request.backup.BackupPage;
-import dev.weir.core.request.backup.RestorePage;
-import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Dot;
@@ -25,7 +21,9 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,7 +65,7 @@ class CompletenessTest {
   }
 
   private void startLink(ClusterSeeds targetSeeds) {
-    var link = new Replication(source.createSeeds(), targetSeeds, directory, log);
+    var link = new Replication(source.createSeeds(), targetSeeds, Set.of(), directory, log);
     CompletableFuture<Void> run =
         CompletableFuture.runAsync(() -> link.runStreams(ALL_SLOTS, 1), linkThread);
     assertComplete();
@@ -131,23 +129,16 @@ class CompletenessTest {
   }
 
   @Test
-  void waitFailsUntilStandbyOfRelease040IsUpgradedAndCopiedAgain() {
-    target.hasCompletenessChecks = false;
-    var link = new Replication(source.createSeeds(), target.createSeeds(), directory, log);
-    linkThread.execute(() -> link.runStreams(ALL_SLOTS, 1));
-    assertThat(
-            Polling.waitUntil(
-                SUCCESS_TIMEOUT,
-                () ->
-                    ReplicationState.exists(directory)
-                        && ReplicationState.readFrom(directory).findCaughtUpAtMs() > 0))
-        .isTrue();
-    assertIncomplete("until all its members run 0.4.1");
+  void linkCopiesAllKeysAgainIfRelease041CouldNotCheckItsStandby() throws IOException {
+    writeStateOfRelease040(1);
+    ReplicationState saved = ReplicationState.readFrom(directory);
+    var unchecked = new ReplicationState.Confirmation("unchecked", 0, List.of(), "");
+    new ReplicationState(saved.source(), saved.target(), saved.slots(), saved.streams(), unchecked)
+        .writeTo(directory);
 
-    target.hasCompletenessChecks = true;
+    startLink(target.createSeeds());
 
-    assertComplete();
-    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(2);
+    assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -197,17 +188,6 @@ class CompletenessTest {
   private void writeFullBackup() {
     new BackupWriter(new PageClient(source.createClient()), pass)
         .writeBackup(directory, ALL_SLOTS, false, null);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupWithGapAdvisesAnIncrementOnlyIfItHasCursors(boolean hasChangeFeed) {
-    source.isUpgraded = hasChangeFeed;
-    source.hasGap = true;
-
-    assertThatThrownBy(this::writeFullBackup)
-        .hasMessageEndingWith(
-            hasChangeFeed ? "take a backup --since this one" : "take a full backup in a new --dir");
   }
 
   @Test
@@ -341,76 +321,40 @@ class CompletenessTest {
     assertThat(ReplicationState.readFrom(directory).countKeys()).isEqualTo(7);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupWithUndeliveredHintsFailsAndStaysRestorable(boolean isUpgraded) {
-    source.isUpgraded = isUpgraded;
+  @Test
+  void backupWithUndeliveredHintsFailsAndStaysRestorable() {
     source.hasGap = true;
     var writer = new BackupWriter(new PageClient(source.createClient()), pass);
 
     assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, false, null))
-        .hasMessageContaining("HINTED may be only on n0");
+        .hasMessageContaining("HINTED may be only on n0")
+        .hasMessageEndingWith("take a backup --since this one");
 
     assertThat(new BackupReader(directory, ALL_SLOTS).verifyFiles(pass).totals().partitionCount())
         .isEqualTo(1);
   }
 
   @Test
-  void noPageIsSentDuringUpgradeFromRelease030() {
+  void targetOfAnEarlierReleaseIsRefused() {
     target.isUpgraded = false;
-    var cluster = new RestoreTarget(new PageClient(target.createClient()), directory, log);
-    var page = new RestorePage(new BackupPage(List.of(), null), new BackupSource(1, 0, false));
+    var link =
+        new Replication(source.createSeeds(), target.createSeeds(), Set.of(), directory, log);
 
-    assertThatThrownBy(() -> cluster.restorePage(0, page))
-        .hasMessageContaining("finish the upgrade");
+    assertThatThrownBy(() -> link.runStreams(ALL_SLOTS, 1))
+        .hasMessageContaining("upgrade that cluster first");
     assertThat(target.countRequests("/v1/restore/page")).isZero();
-
-    target.isUpgraded = true;
-    cluster.restorePage(0, page);
-    assertThat(target.countRequests("/v1/restore/page")).isEqualTo(1);
   }
 
   @Test
-  void backupBeforeUpgradeHasManifestOfRelease030() throws IOException {
-    source.isUpgraded = false;
-
-    new BackupWriter(new PageClient(source.createClient()), pass)
-        .writeBackup(directory, ALL_SLOTS, false, null);
-
-    JsonNode manifest =
-        BackupManifest.JSON.readTree(
-            BackupManifest.getDirectory(directory, ALL_SLOTS)
-                .resolve(BackupManifest.FILE_NAME)
-                .toFile());
-    assertThat(manifest.path("format_version").asInt()).isEqualTo(2);
-    assertThat(manifest.has("previous")).isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupOfFormat2FailsAndStaysRestorableIfTheUpgradeEnds(boolean isResumed) {
-    source.isUpgraded = false;
-    if (isResumed) {
-      interruptBackupOfFormat2();
-      source.isUpgraded = true;
-    } else {
-      source.pageListener = () -> source.isUpgraded = true;
-    }
+  void incompleteBackupOfAnEarlierFormatIsNotResumed() throws IOException {
+    Shard.create(
+        Files.createDirectories(BackupManifest.getDirectory(directory, ALL_SLOTS)),
+        new BackupManifest(
+            3, "a1", 1, ALL_SLOTS, Instant.EPOCH.toString(), 0, BackupManifest.Previous.NONE));
     var writer = new BackupWriter(new PageClient(source.createClient()), pass);
 
-    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, isResumed, null))
-        .hasMessageContaining("release 0.3.0 may be unable to restore it");
-
-    assertThat(new BackupReader(directory, ALL_SLOTS).verifyFiles(pass).totals().partitionCount())
-        .isEqualTo(1);
-  }
-
-  private void interruptBackupOfFormat2() {
-    var writer = new BackupWriter(new PageClient(source.createClient()), pass);
-    source.errorStatus = 401;
-    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, false, null))
-        .hasMessageContaining("--resume");
-    source.errorStatus = 0;
+    assertThatThrownBy(() -> writer.writeBackup(directory, ALL_SLOTS, /* resumes= */ true, null))
+        .hasMessageContaining("incomplete backup of an earlier release");
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.weir.core.request.backup.RestorePage;
 import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.protocol.CursorFlags;
+import dev.weir.server.backup.BackupManifest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +42,7 @@ final class FakeNode implements AutoCloseable {
   volatile boolean refusesProbes;
   volatile String clusterId;
   volatile boolean isUpgraded = true;
-  volatile boolean hasCompletenessChecks = true;
+
   volatile boolean hasGap;
   volatile List<KeyEntry> entries = List.of();
   volatile List<NodeId> soleHolders = List.of();
@@ -130,15 +131,7 @@ final class FakeNode implements AutoCloseable {
                       ? ""
                       : ", 'time_ms': %d, 'stamp_offset_ms': %d"
                           .formatted(source.startedAtMs(), source.stampOffsetMs()),
-                  isUpgraded
-                      ? ", 'change_feed': true, 'completeness_checks': " + hasCompletenessChecks
-                      : ""));
-    } else if (path.equals("/v1/status")) {
-      sendJson(
-          exchange,
-          200,
-          "{'nodes': [{'name': 'n0', 'report': {'hint_key_count': %d}}]}"
-              .formatted(hasGap ? 1 : 0));
+                  isUpgraded ? ", 'format_version': " + BackupManifest.FORMAT_VERSION : ""));
     } else if (!query.contains("cluster_id=" + clusterId)) {
       sendJson(exchange, 409, "{'message': 'another cluster'}");
     } else if (path.equals("/v1/backup/delivery")) {
@@ -156,6 +149,8 @@ final class FakeNode implements AutoCloseable {
     } else if (path.equals("/v1/backup/part")) {
       var part = new Export<>(entries.get(0).state(), soleHolders);
       sendReply(exchange, 200, BackupPage.encodeBody(Export.PART_CODEC, part, 0));
+    } else if (path.equals("/v1/restore/check")) {
+      sendReply(exchange, 200, new BackupPage(List.of(), null).toBytes());
     } else if (!path.equals("/v1/backup/changes")) {
       if (path.equals("/v1/restore/page")) {
         restoredPages.add(RestorePage.fromBytes(exchange.getRequestBody().readAllBytes()));
@@ -173,7 +168,10 @@ final class FakeNode implements AutoCloseable {
       sendReply(
           exchange,
           200,
-          ChangedStates.of(cursor, source == null ? new BackupSource(1, 0, false) : source, unread)
+          ChangedStates.of(
+                  cursor,
+                  source == null ? new BackupSource(1, 0, BackupSource.NO_OFFSET) : source,
+                  unread)
               .withRestart(query.contains("start") && !query.contains(start))
               .toBytes());
     } else {

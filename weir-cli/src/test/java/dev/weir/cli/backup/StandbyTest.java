@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -277,14 +278,14 @@ class StandbyTest {
 
     new BackupReader(directory.resolve("increment"), ALL_SLOTS)
         .restoreFiles(
-            pass, new RestoreTarget(observedCluster, directory, new PrintWriter(log)), false);
+            pass, new RestoreTarget(observedCluster, Set.of(), directory, new PrintWriter(log)));
 
     assertThat(shownSiblings).isSubsetOf(primary.readSiblings("retired")).isNotEmpty();
   }
 
   private Path restoreBackup(Path backup, Cluster cluster, Path saveDirectory) {
-    var target = new RestoreTarget(cluster.pages, saveDirectory, new PrintWriter(log));
-    new BackupReader(backup, ALL_SLOTS).restoreFiles(pass, target, false);
+    var target = new RestoreTarget(cluster.pages, Set.of(), saveDirectory, new PrintWriter(log));
+    new BackupReader(backup, ALL_SLOTS).restoreFiles(pass, target);
     return target.findSavedDirectory();
   }
 
@@ -294,7 +295,7 @@ class StandbyTest {
         SlotRange.getPartitionIndex(Key.of(key).getSlot(), primary.pages.getPartitionCount()),
         new RestorePage(
             new BackupPage(List.of(new KeyEntry(Key.of(key), state)), null),
-            new BackupSource(/* clusterId= */ 7, System.currentTimeMillis(), false)));
+            new BackupSource(7, System.currentTimeMillis(), BackupSource.NO_OFFSET)));
   }
 
   private List<Sibling> writeSiblingsWithoutWriter(String key, int valueLength) {
@@ -370,7 +371,7 @@ class StandbyTest {
   private void replicateUntilCaughtUp(ClusterSeeds source, ClusterSeeds target, Path directory)
       throws InterruptedException {
     ExecutorService thread = Executors.newSingleThreadExecutor();
-    var replication = new Replication(source, target, directory, new PrintWriter(log));
+    var replication = new Replication(source, target, Set.of(), directory, new PrintWriter(log));
     Future<?> run = thread.submit(() -> replication.runStreams(ALL_SLOTS, 8));
     boolean isCaughtUp = Replication.awaitCompleteness(directory, TIMEOUT);
     assertThat(run).isNotDone();
@@ -409,7 +410,8 @@ class StandbyTest {
     assertEqualKey("copied", 0);
     assertThatThrownBy(
             () ->
-                new Replication(standby.seeds, primary.seeds, forward, new PrintWriter(log))
+                new Replication(
+                        standby.seeds, primary.seeds, Set.of(), forward, new PrintWriter(log))
                     .runStreams(ALL_SLOTS, 1))
         .hasMessageContaining("use a new --dir");
   }

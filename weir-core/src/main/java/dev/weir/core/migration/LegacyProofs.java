@@ -4,7 +4,6 @@ import dev.weir.core.migration.ImportEntries.Import;
 import dev.weir.core.migration.ImportEntries.SourceFloor;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.ClusterOrigin;
-import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -51,12 +50,8 @@ public record LegacyProofs(long clusterId, PinnedLosses losses, long sourceId, l
         .merge(StateParts.isolateVersions(merged, replaced).retainVersions(it -> false));
   }
 
-  /** Returns whether {@code coverage} is a record of an earlier release, not a client's writer. */
-  public static boolean isLegacyEntry(Coverage coverage) {
-    return ImportEntries.isLegacyEntry(coverage);
-  }
-
-  private static boolean hasLegacyRecord(KeyState state) {
+  /** The proofs for such a key need the cluster of each writer. */
+  public static boolean hasLegacyRecord(KeyState state) {
     return state.vector().getCoverages().stream().anyMatch(ImportEntries::isLegacyEntry)
         || state.vector().getFloors().entries().stream().anyMatch(it -> it.writerMs() > 0);
   }

@@ -167,6 +167,11 @@ public final class DotGenerator {
     return deriveDot(version.withDot(deriveDot(version)));
   }
 
+  /** Returns the dot under which a restore saves the value of {@code version}. */
+  public static Dot deriveSavedValueDot(Version version) {
+    return deriveDot(version.withDot(deriveAbsorbedWriteDot(version)));
+  }
+
   /** As the other overload, in {@link #DEFAULT_SCOPE}. */
   public Generated generateDot(Key key, long ttlMs, long monotonicMs) {
     return generateDot(key, DEFAULT_SCOPE, ttlMs, monotonicMs);

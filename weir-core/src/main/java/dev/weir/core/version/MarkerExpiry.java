@@ -25,7 +25,7 @@ public final class MarkerExpiry {
   /**
    * Returns the wall time at which the value of {@code marker} expires. If nothing records it, that
    * is its original bound, at which its cluster still refused a restart, unless its stamp clock
-   * leads wall time: see {@link #dateMarker}.
+   * leads wall time.
    */
   long getExpiryTimeMs(WriterEntry marker) {
     if (marker.expiresAtMs() != WriterEntry.NO_EXPIRY_TIME) {
@@ -37,22 +37,6 @@ public final class MarkerExpiry {
     indexMarkers(marker);
     var id = new WriteId(marker);
     return recordedTimesMs.getOrDefault(id, originalBoundsMs.getOrDefault(id, marker.boundMs()));
-  }
-
-  /**
-   * Returns {@code marker} with its original bound in wall time, if nothing records its expiry.
-   *
-   * @param leadMs the stamp clock of its origin minus wall time
-   */
-  public WriterEntry dateMarker(WriterEntry marker, long leadMs) {
-    if (marker.expiresAtMs() != WriterEntry.NO_EXPIRY_TIME
-        || marker.boundMs() == Bounds.PERMANENT) {
-      return marker;
-    }
-    long expiresAtMs = getExpiryTimeMs(marker);
-    return recordedTimesMs.containsKey(new WriteId(marker)) || expiresAtMs <= leadMs
-        ? marker
-        : marker.withExpiryTime(expiresAtMs - leadMs);
   }
 
   private void indexMarkers(WriterEntry marker) {

@@ -11,8 +11,21 @@ public final class OriginMapper {
 
   /** Moves all actors and floors. */
   public static KeyState mapOrigins(KeyState state, UnaryOperator<ClusterOrigin> mapper) {
+    return mapOrigins(state, mapper, mapper);
+  }
+
+  /**
+   * Moves the writers with {@code writerMapper}, and the other actors and the floors with {@code
+   * mapper}.
+   */
+  public static KeyState mapOrigins(
+      KeyState state,
+      UnaryOperator<ClusterOrigin> mapper,
+      UnaryOperator<ClusterOrigin> writerMapper) {
     PrunedVersionBounds floors = state.vector().floors;
-    return moveActors(state.applyFloors(floors), it -> mapper.apply(it.actor().origin()))
+    return moveActors(
+            state.applyFloors(floors),
+            it -> (it.actor().isWriter() ? writerMapper : mapper).apply(it.actor().origin()))
         .applyFloors(
             PrunedVersionBounds.of(
                 floors.entries().stream()
@@ -31,7 +44,10 @@ public final class OriginMapper {
       while (versionIndex < versions.size()
           && versions.get(versionIndex).dot().actor().equals(coverage.actor())) {
         Version version = versions.get(versionIndex++);
-        moved.add(version.withDot(version.dot().withOrigin(origin)));
+        moved.add(
+            origin.equals(coverage.actor().origin())
+                ? version
+                : version.withDot(version.dot().withOrigin(origin)));
       }
       parts.add(new KeyState(VersionVector.of(moveCoverage(coverage, origin)), moved));
     }
@@ -39,13 +55,16 @@ public final class OriginMapper {
   }
 
   private static Coverage moveCoverage(Coverage coverage, ClusterOrigin origin) {
+    if (origin.equals(coverage.actor().origin())) {
+      return coverage;
+    }
     if (coverage instanceof RangeCoverage ranges) {
       return new RangeCoverage(
           ranges.actor().withOrigin(origin),
           ranges.limits(),
           ranges.latestTimeMs(),
           ranges.boundMs(),
-          origin.isForeign() ? ranges.localBoundMs() : ranges.boundMs(),
+          ranges.localBoundMs(),
           origin.isForeign() ? ranges.copiedAtMs() : 0);
     }
     return WriterCoverage.of(
@@ -57,7 +76,7 @@ public final class OriginMapper {
         marker.dot().withOrigin(origin),
         marker.timestampMs(),
         marker.boundMs(),
-        origin.isForeign() ? marker.localBoundMs() : marker.boundMs(),
+        marker.localBoundMs(),
         marker.expiresAtMs(),
         marker.coverBoundMs(),
         marker.copiedAtMs(),

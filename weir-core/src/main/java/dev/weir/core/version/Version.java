@@ -193,7 +193,7 @@ public record Version(
         newCopyAge);
   }
 
-  Version withDot(Dot newDot) {
+  public Version withDot(Dot newDot) {
     return new Version(
         newDot,
         timestampMs,

@@ -93,7 +93,7 @@ public final class VersionVector {
   }
 
   /** Returns whether an actor id occurs in two origins. */
-  boolean hasSharedActorId() {
+  public boolean hasSharedActorId() {
     for (int i = 1; i < coverages.size(); i++) {
       Actor actor = coverages.get(i).actor();
       if (!actor.origin().isLocal() && actor.hasSameId(coverages.get(i - 1).actor())) {

@@ -16,6 +16,9 @@ import java.util.Set;
  * a marker still replaces the lower sequences that were stamped before it.
  */
 public final class WriterBranches {
+  /** Two requests whose stamps are this close may have raced, and are no restart. */
+  private static final long MAX_RACE_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
+
   private WriterBranches() {}
 
   /**
@@ -195,9 +198,7 @@ public final class WriterBranches {
       markers.addAll(writer.markers);
     }
     markers.removeIf(
-        it ->
-            !isRestart(
-                marker, it.dot(), it.timestampMs(), it.timestampMs() - CoverBounds.MAX_RACE_MS));
+        it -> !isRestart(marker, it.dot(), it.timestampMs(), it.timestampMs() - MAX_RACE_MS));
     return markers;
   }
 

@@ -11,10 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param localBoundMs the bound on this cluster's stamp clock, by which it is collected. It equals
  *     {@code boundMs} unless the origin is foreign.
  * @param expiresAtMs the wall time at which its value expires, or {@link #NO_EXPIRY_TIME}
- * @param coverBoundMs equals {@code boundMs} unless a restore has lowered it: see {@link
- *     CoverBounds}
- * @param copiedAtMs the wall time at which its origin's stamp clock showed a lowered {@code
- *     coverBoundMs}, or {@link #NO_COPY_TIME}: see {@link CoverExtensions}
+ * @param coverBoundMs equals {@code boundMs} unless a restore of release 0.4 has lowered it
+ * @param copiedAtMs {@link #NO_COPY_TIME} unless a restore of release 0.4.1 has set it
  * @param removedUntilMs if the state lacks the entry's version, the highest {@link
  *     Version#horizonMs} of the attempts that are superseded. Otherwise it is {@code coverBoundMs},
  *     which a context of that state applies.
@@ -123,36 +121,6 @@ public record WriterEntry(
         copiedAtMs,
         removedUntilMs,
         lifetime);
-  }
-
-  WriterEntry limitCoverBound(long maxMs) {
-    return new WriterEntry(
-        dot,
-        timestampMs,
-        boundMs,
-        localBoundMs,
-        expiresAtMs,
-        Math.min(coverBoundMs, maxMs),
-        copiedAtMs);
-  }
-
-  /** The result still {@link #hasLimitedCoverBound}. */
-  WriterEntry raiseCoverBound(long minMs) {
-    return minMs <= coverBoundMs
-        ? this
-        : new WriterEntry(
-            dot,
-            timestampMs,
-            Math.max(boundMs, minMs + 1),
-            dot.actor().origin().isForeign() ? localBoundMs : Math.max(boundMs, minMs + 1),
-            expiresAtMs,
-            minMs,
-            copiedAtMs);
-  }
-
-  WriterEntry withCopyTime(long newCopiedAtMs) {
-    return new WriterEntry(
-        dot, timestampMs, boundMs, localBoundMs, expiresAtMs, coverBoundMs, newCopiedAtMs);
   }
 
   boolean hasCopyTime() {

@@ -50,7 +50,7 @@ final class RandomStates {
     return states;
   }
 
-  /** Returns a writer's state with the cover bounds of a restore. */
+  /** Returns a writer's state with the cover bounds of a restore by release 0.4.1. */
   static KeyState createRestoredState(Random random) {
     KeyState state = KeyState.EMPTY;
     long timeMs = 0;
@@ -62,7 +62,23 @@ final class RandomStates {
       Version version = Version.ofValue(dot, timeMs, expiresAtMs, new byte[1]);
       state = state.merge(KeyState.ofWrite(version, expiresAtMs, VersionVector.EMPTY));
     }
-    return CoverBounds.limitWriters(state.retainVersions(it -> random.nextInt(4) > 0), it -> true);
+    long coverBoundMs = timeMs;
+    List<WriterEntry> entries =
+        ((WriterCoverage) state.vector().getCoverages().get(0))
+            .getEntries().stream()
+                .map(
+                    it ->
+                        new WriterEntry(
+                            it.dot(),
+                            it.timestampMs(),
+                            it.boundMs(),
+                            it.localBoundMs(),
+                            it.expiresAtMs(),
+                            Math.min(it.boundMs(), coverBoundMs)))
+                .toList();
+    var vector = VersionVector.of(WriterCoverage.of(entries));
+    return new KeyState(vector, state.versions())
+        .retainVersions(it -> vector.hasEntry(it) && random.nextInt(4) > 0);
   }
 
   /** Returns a write that may repeat a dot with other times, and whose context no read gave. */

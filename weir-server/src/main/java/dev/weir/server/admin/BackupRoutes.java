@@ -9,6 +9,7 @@ import dev.weir.core.replication.watermark.CollectionHolds;
 import dev.weir.core.request.backup.BackupCoordinator;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.ChangedStates;
+import dev.weir.core.request.backup.ClockJumpException;
 import dev.weir.core.request.backup.DeliveryCheck;
 import dev.weir.core.request.backup.Export;
 import dev.weir.core.request.backup.LargeKeyException;
@@ -27,6 +28,7 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.PartRequest;
+import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.ScanArguments;
 import dev.weir.server.http.DataRoutes;
@@ -46,15 +48,14 @@ final class BackupRoutes {
   /**
    * @param clusterId hexadecimal, since it can exceed 2^53
    * @param timeMs the cluster's wall time, to which {@code stampOffsetMs} refers
-   * @param completenessChecks whether all members have the delivery route, and take {@code probe}
+   * @param formatVersion that of the pages which this node exports and merges
    * @param replicas the node names of each partition
    */
   record Layout(
       String clusterId,
       long stampOffsetMs,
       long timeMs,
-      boolean changeFeed,
-      boolean completenessChecks,
+      int formatVersion,
       List<NodeAddress> nodes,
       List<List<String>> replicas) {}
 
@@ -154,12 +155,18 @@ final class BackupRoutes {
     return coordinator
         .exportPage(view, getPartitionIndex(call, view), afterKey)
         .thenApply(page -> createReply(Export.PAGE_CODEC, page, page.content().getCostBytes()))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    OperationException.unwrap(failure) instanceof LargeKeyException refusal
-                        ? new HttpError(413, "TOOLARGE", String.valueOf(refusal.getMessage()))
-                        : failure));
+        .exceptionallyCompose(BackupRoutes::reportRefusal);
+  }
+
+  /** Gives a status without a retry to the failures that every node would repeat. */
+  private static CompletableFuture<HttpReply> reportRefusal(Throwable failure) {
+    Throwable cause = OperationException.unwrap(failure);
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof LargeKeyException) {
+      return CompletableFuture.failedFuture(new HttpError(413, "TOOLARGE", message));
+    }
+    return CompletableFuture.failedFuture(
+        cause instanceof ClockJumpException ? new HttpError(422, "REFUSED", message) : failure);
   }
 
   /** Returns 0 if {@code call} lacks the parameter. */
@@ -257,7 +264,8 @@ final class BackupRoutes {
         .thenApply(
             count ->
                 HttpReply.ofJson(
-                    200, Map.of("key_count", entries.size(), "presumed_replaced_count", count)));
+                    200, Map.of("key_count", entries.size(), "presumed_replaced_count", count)))
+        .exceptionallyCompose(BackupRoutes::reportRefusal);
   }
 
   private CompletableFuture<HttpReply> checkRestore(HttpCall call) {
@@ -267,7 +275,8 @@ final class BackupRoutes {
     requirePartition(view, partitionIndex, check.entries());
     return coordinator
         .checkRestore(view, partitionIndex, check)
-        .thenApply(BackupRoutes::createReply);
+        .thenApply(BackupRoutes::createReply)
+        .exceptionallyCompose(BackupRoutes::reportRefusal);
   }
 
   private static HttpReply createReply(BackupPage page) {
@@ -331,8 +340,7 @@ final class BackupRoutes {
         formatClusterId(view),
         coordinator.getStampOffsetMs(),
         coordinator.describeSource(view).startedAtMs(),
-        /* changeFeed= */ true,
-        true,
+        BackupManifest.FORMAT_VERSION,
         nodes.stream()
             .map(node -> new NodeAddress(node.id().name(), node.host(), node.clientPort()))
             .toList(),

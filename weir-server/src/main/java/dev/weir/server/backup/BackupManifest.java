@@ -3,7 +3,6 @@ package dev.weir.server.backup;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.ring.ClusterView;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * Describes one directory of a backup, and names its files.
@@ -33,8 +33,11 @@ public record BackupManifest(
     public static final Previous NONE = new Previous("", "");
   }
 
-  /** Version 1 has states of either format, and each key in one entry. Version 2 has no origins. */
-  public static final int FORMAT_VERSION = 3;
+  /**
+   * Version 1 has states of either format, and each key in one entry. Version 2 has no origins and
+   * no compression. Version 3 has no lifetimes and no removal times.
+   */
+  public static final int FORMAT_VERSION = 4;
 
   public static final String DIRECTORY_PREFIX = "slots-";
   public static final String FILE_NAME = "manifest.json";
@@ -72,14 +75,6 @@ public record BackupManifest(
         FORMAT_VERSION, clusterId, partitionCount, slots, startedAt, stampOffsetMs, previous);
   }
 
-  /**
-   * Release 0.3.0 restores only this format. It suits the states of a cluster that still runs it.
-   */
-  public BackupManifest toFormat2() {
-    return new BackupManifest(
-        2, clusterId, partitionCount, slots, startedAt, stampOffsetMs, previous);
-  }
-
   public static Path getDirectory(Path backupDirectory, SlotRange slots) {
     return backupDirectory.resolve(DIRECTORY_PREFIX + slots);
   }
@@ -105,19 +100,15 @@ public record BackupManifest(
         previous.equals(Previous.NONE) ? "" : " since=" + previous.startedAt);
   }
 
-  public BackupSource toSource(boolean isFormat1) {
+  public BackupSource toSource() {
     return new BackupSource(
         HexFormat.fromHexDigitsToLong(clusterId),
         Instant.parse(startedAt).toEpochMilli(),
-        isFormat1,
-        stampOffsetMs);
+        stampOffsetMs,
+        formatVersion == 1 ? Set.of(BackupSource.Flag.FORMAT_1_BACKUP) : Set.of());
   }
 
   public byte[] toBytes() throws IOException {
-    ObjectNode json = JSON.valueToTree(this);
-    if (formatVersion < 3 && previous.equals(Previous.NONE)) {
-      json.remove("previous"); // Release 0.3.0 refuses an unknown field.
-    }
-    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(json);
+    return JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
   }
 }

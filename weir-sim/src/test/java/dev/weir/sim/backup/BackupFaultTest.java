@@ -206,7 +206,7 @@ class BackupFaultTest {
     var body =
         new RestorePage(
             new BackupPage(List.of(new KeyEntry(Key.of(KEY), createWrite("other", 1, 1))), null),
-            new BackupSource(1, 0, false));
+            new BackupSource(1, 0, BackupSource.NO_OFFSET));
     for (SimulatedHost blocked : List.of(source.second, source.third)) {
       cluster
           .getNetwork()

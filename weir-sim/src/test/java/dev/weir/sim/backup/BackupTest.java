@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +67,7 @@ class BackupTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** Describes the latest backup. */
-  private BackupSource backupSource = new BackupSource(1, 0, false);
+  private BackupSource backupSource = new BackupSource(1, 0, BackupSource.NO_OFFSET);
 
   @Test
   void replicaRefusesRestoreBelowItsHorizonFloor() {
@@ -275,7 +276,7 @@ class BackupTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restoreAfterOutageExpiresClientValueOnlyIfDowntimeCounts(boolean countsDowntime) {
+  void outageExpiresOwnAndImportedValuesOnlyIfDowntimeCounts(boolean countsDowntime) {
     var source = new RepairFixture(configureThreeNodes());
     submitWrite(source, "imported", "value", "a", 1, 60).getResult();
     List<KeyEntry> backup = readBackup(source, () -> {});
@@ -291,12 +292,12 @@ class BackupTest {
     target.runSeconds(10);
     assertThat(target.cluster.readValues(target.first, "imported"))
         .as("after the outage")
-        .isEmpty();
+        .hasSize(countsDowntime ? 0 : 1);
     assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
 
     restoreBackup(target, backup, () -> {});
 
-    assertThat(target.cluster.readValues(target.first, "imported")).isEmpty();
+    assertThat(target.cluster.readValues(target.first, "imported")).hasSize(countsDowntime ? 0 : 1);
     assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
   }
 
@@ -426,7 +427,7 @@ class BackupTest {
     SimulatedHost stopped = cluster.getHosts().get((staleIndex + 1) % 3);
     SimulatedHost holder = cluster.getHosts().get((staleIndex + 2) % 3);
     long floorMs = target.getNowMs();
-    backupSource = new BackupSource(7, floorMs, false);
+    backupSource = new BackupSource(7, floorMs, BackupSource.NO_OFFSET);
     var dot = new Dot(new Actor(false, new byte[] {1}), 0, 0);
     KeyState lost =
         KeyState.ofWrite(
@@ -555,7 +556,12 @@ class BackupTest {
   void valueThatFormat1HadDeletedSparesRestartedSequenceThatOneReplicaMissed() {
     var target = new RepairFixture(configureThreeNodes());
     long backupMs = target.getNowMs() - SingleKeyScenario.HOUR_MS;
-    backupSource = new BackupSource(target.cluster.getView().getClusterId(), backupMs, true);
+    backupSource =
+        new BackupSource(
+            target.cluster.getView().getClusterId(),
+            backupMs,
+            BackupSource.NO_OFFSET,
+            Set.of(BackupSource.Flag.FORMAT_1_STATES, BackupSource.Flag.FORMAT_1_BACKUP));
     target.disableExchange();
     target.storeState(
         "key", createWrite("writer", 1, target.getNowMs()), target.second, target.third);
@@ -892,7 +898,8 @@ class BackupTest {
 
   private List<KeyEntry> readBackup(RepairFixture fixture, Runnable faults) {
     backupSource =
-        new BackupSource(fixture.cluster.getView().getClusterId(), fixture.getNowMs(), false);
+        new BackupSource(
+            fixture.cluster.getView().getClusterId(), fixture.getNowMs(), BackupSource.NO_OFFSET);
     List<KeyEntry> entries = new ArrayList<>();
     for (int index = 0; index < fixture.cluster.getView().getPartitionCount(); index++) {
       int partitionIndex = index;

@@ -214,7 +214,9 @@ class RestoreAfterLossTest extends SingleKeyScenario {
   }
 
   private RestorePage readBackup() {
-    var source = new BackupSource(cluster.getView().getClusterId(), fixture.getNowMs(), false);
+    var source =
+        new BackupSource(
+            cluster.getView().getClusterId(), fixture.getNowMs(), BackupSource.NO_OFFSET);
     BackupPage page =
         cluster.callNode(
             second,

@@ -679,7 +679,9 @@ public class ChangeFeedTest {
     do {
       ChangeQuery query = new ChangeQuery(filter, cursor, false, 1_000, 0).toBackupQuery();
       ChangeResult page = cluster.waitForResponse(submitQuery(coordinator, query)).getResult();
-      byte[] body = ChangedStates.of("", new BackupSource(1, 0, false), page.states()).toBytes();
+      byte[] body =
+          ChangedStates.of("", new BackupSource(1, 0, BackupSource.NO_OFFSET), page.states())
+              .toBytes();
       ChangedStates.fromBytes(body).page().entries().forEach(entry -> keys.add(entry.key()));
       cursor = page.cursor();
     } while (cursor.hasBacklog());

@@ -11,7 +11,6 @@ import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
@@ -56,10 +55,7 @@ public final class BackupCoordinator {
 
   public BackupSource describeSource(ClusterView view) {
     return new BackupSource(
-        view.getClusterId(),
-        context.stamps().getWriteTime().wallMs(),
-        /* isFormat1= */ false,
-        getStampOffsetMs());
+        view.getClusterId(), context.stamps().getWriteTime().wallMs(), getStampOffsetMs());
   }
 
   public long getStampMs() {
@@ -90,8 +86,7 @@ public final class BackupCoordinator {
     Placement placement = view.getPlacement(partitionIndex);
     return new QuorumPageRead(
             context, placement, overdueNodes, listSources(view, placement), afterKey)
-        .exportState()
-        .thenApply(it -> it.mapContent(BackupPage::removeCopyTimes));
+        .exportState();
   }
 
   /**
@@ -147,9 +142,7 @@ public final class BackupCoordinator {
 
   /** As {@link #exportPage}, for a part. */
   public CompletableFuture<Export<KeyState>> exportPart(ClusterView view, PartRequest request) {
-    return createPartRead(view, request)
-        .exportState()
-        .thenApply(it -> it.mapContent(CoverBounds::removeCopyTimes));
+    return createPartRead(view, request).exportState();
   }
 
   private PartRead createPartRead(ClusterView view, PartRequest request) {
@@ -173,15 +166,14 @@ public final class BackupCoordinator {
     var body = new RestorePage(new BackupPage(check.entries(), null), check.source());
     return CompletableFuture.completedFuture(
             new PageRestore(context, topology, isUsable, overdueNodes, view, partitionIndex, body))
-        .thenCompose(restore -> restore.checkPage(check.savedEntries()))
-        .thenApply(BackupPage::removeCopyTimes);
+        .thenCompose(restore -> restore.checkPage(check.savedEntries()));
   }
 
   /**
    * Merges the entries of {@code body}, which belong to the partition, into a quorum of its
    * replicas.
    *
-   * @return the number of values that were skipped because a floor covers them
+   * @return the number of values that were presumed replaced
    */
   public CompletableFuture<Integer> restoreEntries(
       ClusterView view, int partitionIndex, RestorePage body) {

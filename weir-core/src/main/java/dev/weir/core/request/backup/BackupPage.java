@@ -6,7 +6,6 @@ import dev.weir.core.net.Network;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.MetadataLimit;
-import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Format1;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyStateCodec;
@@ -163,15 +162,6 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
       }
     }
     return this;
-  }
-
-  /** Returns this page as it leaves the cluster: see {@link CoverBounds#removeCopyTimes}. */
-  BackupPage removeCopyTimes() {
-    return new BackupPage(
-        entries.stream()
-            .map(it -> new KeyEntry(it.key(), CoverBounds.removeCopyTimes(it.state())))
-            .toList(),
-        lastKey);
   }
 
   KeyPage toKeyPage() {

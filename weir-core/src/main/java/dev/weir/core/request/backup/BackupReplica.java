@@ -340,9 +340,7 @@ public final class BackupReplica {
             });
   }
 
-  /**
-   * The page's frame has brought the record of the import, which must be durable before its values.
-   */
+  /** The page's frame has brought the source's clock, which must be durable before its values. */
   private CompletableFuture<RestoreReply> restorePage(NodeId sender, RestoreRequest request) {
 
     int partitionIndex = request.partitionIndex();

@@ -14,7 +14,6 @@ import java.util.List;
  * @param page has no order and no last key
  * @param largeKeys further changed keys, which must be read in parts
  * @param hasRestart for a probe, see {@link dev.weir.core.request.feed.ProbeCursors#hasRestart}.
- *     Release 0.4.0 neither sends nor reads it.
  */
 public record ChangedStates(
     String cursor, BackupSource source, BackupPage page, List<Key> largeKeys, boolean hasRestart) {
@@ -34,14 +33,13 @@ public record ChangedStates(
                   BackupSource.CODEC.decode(input),
                   BackupPage.decodeChecked(input),
                   KEYS_CODEC.decode(input),
-                  input.isReadable() && input.readBoolean()));
+                  input.readBoolean()));
 
   public static ChangedStates of(String cursor, BackupSource source, List<KeyEntry> entries) {
     return new ChangedStates(
         cursor,
         source,
-        new BackupPage(entries.stream().filter(it -> it.state().isLoaded()).toList(), null)
-            .removeCopyTimes(),
+        new BackupPage(entries.stream().filter(it -> it.state().isLoaded()).toList(), null),
         entries.stream().filter(it -> !it.state().isLoaded()).map(KeyEntry::key).toList(),
         /* hasRestart= */ false);
   }

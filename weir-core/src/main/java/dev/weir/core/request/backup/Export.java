@@ -5,13 +5,12 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * A page or a part as it leaves the cluster.
  *
  * @param soleHolders the nodes that have the only copy of a write in {@code content}. They follow
- *     it in the encoding if there are any, and the commands of earlier releases ignore them.
+ *     it in the encoding if there are any.
  */
 public record Export<T>(T content, List<NodeId> soleHolders) {
   public static final Codec<Export<BackupPage>> PAGE_CODEC =
@@ -31,9 +30,5 @@ public record Export<T>(T content, List<NodeId> soleHolders) {
             new Export<>(
                 contentCodec.decode(input),
                 input.isReadable() ? NodeId.LIST_CODEC.decode(input) : List.of()));
-  }
-
-  Export<T> mapContent(UnaryOperator<T> mapper) {
-    return new Export<>(mapper.apply(content), soleHolders);
   }
 }

@@ -1,9 +1,11 @@
 package dev.weir.core.request.backup;
 
+import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.request.quorum.Quorum;
 import dev.weir.core.request.quorum.QuorumCalls;
+import dev.weir.core.request.restore.BackupSource;
 import dev.weir.core.request.restore.RestoreRule;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
@@ -55,40 +57,68 @@ final class PageRestore {
   }
 
   CompletableFuture<Integer> restorePage() {
-    RestoreRequest request = createRequest();
-
-    return callQuorum(node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply)))
+    return createRequest()
+        .thenCompose(
+            request ->
+                callQuorum(
+                    node -> sendPage(node, request).thenAccept(reply -> acceptReply(node, reply))))
         .thenApply(durable -> presumedReplacedCount);
   }
 
   /** Returns the unsaved values of any replica, or an empty page if a quorum has none. */
   CompletableFuture<BackupPage> checkPage(List<KeyEntry> savedEntries) {
-    var request = new BackupProtocol.CheckRequest(createRequest(), savedEntries);
     List<BackupPage> replies = new ArrayList<>();
-    return callQuorum(
-            node ->
-                context
-                    .rpc()
-                    .call(node, BackupProtocol.CHECK_RESTORE, request, BackupProtocol.TIMEOUT_MS)
-                    .thenAccept(replies::add))
+    return createRequest()
+        .thenApply(request -> new BackupProtocol.CheckRequest(request, savedEntries))
+        .thenCompose(
+            request ->
+                callQuorum(
+                    node ->
+                        context
+                            .rpc()
+                            .call(
+                                node,
+                                BackupProtocol.CHECK_RESTORE,
+                                request,
+                                BackupProtocol.TIMEOUT_MS)
+                            .thenAccept(replies::add)))
         .thenApply(
             checked ->
                 Collections.max(replies, Comparator.comparingInt(it -> it.entries().size())));
   }
 
-  private RestoreRequest createRequest() {
+  private CompletableFuture<RestoreRequest> createRequest() {
+    return adoptSourceClock()
+        .thenApply(
+            saved ->
+                new RestoreRequest(
+                    placement.partitionIndex(),
+                    placement.epoch(),
+                    view.getClusterId(),
+                    context.stamps().getWriteTime(),
+                    body.source(),
+                    body.page()));
+  }
 
+  /**
+   * Every later write of this cluster is then stamped after those of the page. A jump up to wall
+   * time is what a restart does, and needs no confirmation.
+   */
+  private CompletableFuture<?> adoptSourceClock() {
     if (!context.clock().isConfirmed() || !context.stamps().isStarted()) {
       throw new OperationException(context.describeUnconfirmedClock());
     }
     WriteTime time = context.stamps().getWriteTime();
-    return new RestoreRequest(
-        placement.partitionIndex(),
-        placement.epoch(),
-        view.getClusterId(),
-        time,
-        body.source(),
-        body.page());
+    long sourceStampMs =
+        body.page().entries().stream()
+            .mapToLong(it -> body.source().getMinStampMs(it.state(), time.wallMs()))
+            .reduce(0, Math::max);
+    long leadMs = sourceStampMs - Math.max(time.stampMs(), time.wallMs());
+    if (leadMs > ClusterMonotonicClock.MAX_WALL_LEAD_MS
+        && !body.source().hasFlag(BackupSource.Flag.ACCEPTS_CLOCK_JUMP)) {
+      throw new ClockJumpException(leadMs);
+    }
+    return context.stamps().adoptSourceStamp(sourceStampMs);
   }
 
   private CompletableFuture<RestoreReply> sendPage(NodeId node, RestoreRequest request) {

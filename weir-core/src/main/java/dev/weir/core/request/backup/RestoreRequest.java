@@ -66,7 +66,7 @@ record RestoreRequest(
 
   /** Returns the page's entries, with the bounds that those of format 1 lack. */
   List<KeyEntry> convertEntries(NodeContext context) {
-    if (!source.isFormat1()) {
+    if (!source.hasFlag(BackupSource.Flag.FORMAT_1_STATES)) {
       return page.entries();
     }
     var conversion =

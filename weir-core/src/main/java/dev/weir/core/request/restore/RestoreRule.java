@@ -1,34 +1,31 @@
 package dev.weir.core.request.restore;
 
 import dev.weir.core.migration.Format1Backups;
+import dev.weir.core.migration.LegacyImports;
 import dev.weir.core.migration.LegacyProofs;
 import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.request.restore.BackupSource.Flag;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.ClusterOrigin;
-import dev.weir.core.version.CoverBounds;
-import dev.weir.core.version.CoverExtensions;
-import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.DotGenerator;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
 import dev.weir.core.version.PrunedVersionBounds;
-import dev.weir.core.version.RangeCoverage;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.core.version.WriterCoverage;
-import dev.weir.core.version.WriterEntry;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Derives the delta that a replica stores for one key of a backup: its {@link StateImport}, with
- * the records of earlier releases decoded.
+ * Derives the delta that a replica joins for one key of a backup, and finds the values that this
+ * join removes although their replacement may not have seen them.
  *
  * <p>Invariant: no decision depends on which values are loaded, so a key that is restored in parts
  * gets the same result.
@@ -36,8 +33,11 @@ import java.util.List;
  * @param losses those of the key's partition in this cluster
  */
 public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
-  /** Differs from the salt of a fork, which is 1, and from the start time of any backup. */
+  /** Differs from the start time of any backup, and from the salts of earlier releases' forks. */
   private static final long SAVED_ORIGIN_SALT = 2;
+
+  /** Two writes whose times are this close may have raced. */
+  private static final long MAX_RACE_MS = 2 * Version.MAX_CLOCK_SKEW_MS;
 
   /**
    * Returns what the replica merges into {@code current}, which need not be up to date.
@@ -46,94 +46,124 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
    *     time, and last with none that has bytes.
    */
   public KeyState createDelta(KeyState backup, KeyState current) {
-    KeyState imported = reuseLocalBounds(importBackup(backup, current), current);
-    KeyState delta = selectPart(imported, backup).merge(dateOwnMarkers(imported, current));
-    return addDerivedTombstones(delta, current);
+    return addRepairTombstone(selectPart(importBackup(backup, current), backup), current);
   }
 
   /**
-   * Returns this cluster's markers of release 0.3.0 for the imported writers, with an expiry time.
-   * Their bounds are no wall times if its stamp clock leads, and would hide an imported restart.
-   */
-  private KeyState dateOwnMarkers(KeyState imported, KeyState current) {
-    long leadMs = stateImport.time().stampMs() - stateImport.time().wallMs();
-    KeyState dated = KeyState.EMPTY;
-    if (leadMs <= Version.MAX_CLOCK_SKEW_MS) {
-      return dated;
-    }
-    var expiry = new MarkerExpiry(current);
-    for (Version version : imported.versions()) {
-      Actor actor = version.dot().actor();
-      if (actor.origin().isForeign()
-          && current.vector().findCoverage(actor.withOrigin(ClusterOrigin.LOCAL))
-              instanceof WriterCoverage writer
-          && !LegacyProofs.isLegacyEntry(writer)) {
-        for (WriterEntry marker : writer.getEntries()) {
-          WriterEntry datedMarker = expiry.dateMarker(marker, leadMs);
-          if (!datedMarker.equals(marker) && !current.hasVersion(marker.dot())) {
-            dated =
-                dated.merge(
-                    new KeyState(VersionVector.of(WriterCoverage.of(datedMarker)), List.of()));
-          }
-        }
-      }
-    }
-    return dated;
-  }
-
-  /**
-   * Counts the live values of either state that a floor of the other covers. They were replaced,
-   * unless their cluster lost them without detecting it (journal/bugs/BK-13.md). The parts of a key
-   * count each value once.
+   * Counts the live values of either state that the other covers only presumably. The parts of a
+   * key count each value once.
    */
   public int countPresumedReplacedValues(KeyState backup, KeyState current) {
-    PrunedVersionBounds floors = current.vector().getFloors();
-    if (floors.isEmpty() && backup.vector().getFloors().isEmpty()) {
+    if (current.isEmpty()) {
       return 0;
     }
-    long nowMs = stateImport.time().wallMs();
     KeyState imported = importBackup(backup, current);
-    KeyState skipped = imported.retainVersions(it -> it.value() != null && floors.covers(it));
+    KeyState part = selectPart(imported, backup);
+    long ownOffsetMs = stateImport.time().stampMs() - stateImport.time().wallMs();
+    KeyState skipped =
+        imported.retainVersions(
+            it -> it.value() != null && isPresumedReplaced(it, imported, current, ownOffsetMs));
     KeyState removed =
-        current.retainVersions(selectPart(imported, backup).vector().getFloors()::covers);
+        current.retainVersions(it -> isPresumedReplaced(it, current, part, getSourceOffsetMs()));
+    long nowMs = stateImport.time().wallMs();
     return skipped.countLiveVersions(nowMs) + removed.countLiveVersions(nowMs);
+  }
+
+  private static boolean isPresumedReplaced(
+      Version version, KeyState holder, KeyState other, long otherOffsetMs) {
+    return other.vector().getFloors().covers(version)
+        || followsReplacement(version, holder, other, otherOffsetMs);
+  }
+
+  /**
+   * Returns whether {@code other} replaces a writer's {@code version} only by writes that precede
+   * it on either clock. The contract says so, but the writer may have restarted in a cluster that
+   * had lost those writes or had never received them.
+   *
+   * @param otherOffsetMs the stamp clock of {@code other} minus wall time
+   */
+  private static boolean followsReplacement(
+      Version version, KeyState holder, KeyState other, long otherOffsetMs) {
+    Dot dot = version.dot();
+    if (!(other.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer)
+        || other.hasVersion(dot)
+        || !writer.covers(version)) {
+      return false;
+    }
+    long stampMs = Objects.requireNonNull(holder.vector().findEntry(dot)).timestampMs();
+    long writeTimeMs = Math.max(stampMs, version.writtenAtMs() + otherOffsetMs);
+    return writer.getEntries().stream()
+        .filter(it -> it.dot().equals(dot) || it.dot().comparePosition(dot) > 0)
+        .allMatch(
+            it -> it.timestampMs() + MAX_RACE_MS < (it.dot().equals(dot) ? stampMs : writeTimeMs));
+  }
+
+  private long getSourceOffsetMs() {
+    long offsetMs = stateImport.source().stampOffsetMs();
+    return offsetMs == BackupSource.NO_OFFSET ? 0 : offsetMs;
   }
 
   /** Returns false if {@link #listPresumedReplacedValues} is empty for every current state. */
   public static boolean canPresumeReplacement(KeyState backup) {
     return !backup.vector().getFloors().isEmpty()
-        || backup.vector().getCoverages().stream().anyMatch(LegacyProofs::isLegacyEntry);
+        || LegacyProofs.hasLegacyRecord(backup)
+        || backup.vector().getCoverages().stream().anyMatch(it -> it.actor().isWriter());
   }
 
   /**
-   * Lists the values of {@code current} that a restore removes although no marker or range of
-   * {@code backup} covers them. The backup's cluster may have lost them, so this copy can be the
-   * last.
+   * Lists the values of {@code current} that a restore removes although no entry or range of {@code
+   * backup} covers them, or only an entry of an earlier write. This copy can be their last.
    */
   public List<Version> listPresumedReplacedValues(KeyState backup, KeyState current) {
-    VersionVector exact =
-        new VersionVector(
-            importRecordedState(backup, current).vector().getCoverages(), PrunedVersionBounds.NONE);
-    KeyState merged = current.merge(importBackup(backup, current));
+    if (current.isEmpty()) {
+      return List.of();
+    }
+    KeyState recorded = importRecordedState(backup, current);
+    var exact = new VersionVector(recorded.vector().getCoverages(), PrunedVersionBounds.NONE);
+    KeyState merged = current.merge(applyLegacyProofs(recorded, backup, current));
+    var readTime = new ReadTime(stateImport.time().wallMs(), stateImport.time().stampMs());
     return current.versions().stream()
-        .filter(it -> it.kind() == Version.Kind.VALUE)
-        .filter(it -> !merged.hasVersion(it.dot()) && !exact.covers(it))
+        .filter(it -> it.kind() == Version.Kind.VALUE && !merged.hasVersion(it.dot()))
+        .filter(
+            it ->
+                !exact.covers(it)
+                    || (readTime.isLive(it)
+                        && followsReplacement(it, current, recorded, getSourceOffsetMs())))
         .toList();
   }
 
-  /** Moves {@code values} of the cluster {@code holderId} to origins that have no floor. */
-  public static KeyState exemptFromFloors(KeyState values, long holderId) {
+  /**
+   * Returns {@code values} of the cluster {@code holderId} as writes that nothing has replaced:
+   * without a writer, and in an origin that has no floor.
+   */
+  public static KeyState detachValues(KeyState values, long holderId) {
+    KeyState detached = KeyState.EMPTY;
+    for (Version version : values.versions()) {
+      detached =
+          detached.merge(
+              version.dot().actor().isWriter()
+                  ? removeWriter(version.withArrival(0))
+                  : StateParts.isolateVersions(values, List.of(version)));
+    }
     return OriginMapper.mapOrigins(
-        values,
+        detached,
         it ->
             it.withClusterId(
                 ClusterOrigin.deriveClusterId(it.resolveClusterId(holderId), SAVED_ORIGIN_SALT)));
   }
 
+  private static KeyState removeWriter(Version version) {
+    Version generated = version.withDot(DotGenerator.deriveSavedValueDot(version));
+    return KeyState.ofWrite(generated, VersionVector.EMPTY);
+  }
+
   private KeyState importBackup(KeyState backup, KeyState current) {
+    return applyLegacyProofs(importRecordedState(backup, current), backup, current);
+  }
+
+  private KeyState applyLegacyProofs(KeyState imported, KeyState backup, KeyState current) {
     BackupSource source = stateImport.source();
-    KeyState imported = importRecordedState(backup, current);
-    return source.hasNewOrigin()
+    return source.hasFlag(Flag.NEW_ORIGIN)
         ? imported
         : new LegacyProofs(
                 stateImport.clusterId(),
@@ -147,39 +177,18 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
   private KeyState importRecordedState(KeyState backup, KeyState current) {
     BackupSource source = stateImport.source();
     KeyState decoded =
-        source.isFormat1()
+        source.hasFlag(Flag.FORMAT_1_STATES)
             ? Format1Backups.assignOrigins(backup, source.startedAtMs())
-            : PinnedLosses.decodeEntry(backup);
-    KeyState imported = stateImport.importState(decoded);
-    if (source.hasNewOrigin()) {
-      return imported;
+            : LegacyImports.recoverWriteStamps(PinnedLosses.decodeEntry(backup));
+    KeyState imported = stateImport.assignOrigins(decoded, current);
+    if (!source.hasFlag(Flag.NEW_ORIGIN)) {
+      boolean hasOwnStamp =
+          source.clusterId() == stateImport.clusterId()
+              && source.stampOffsetMs() != BackupSource.NO_OFFSET;
+      long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
+      imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
     }
-    boolean hasOwnStamp =
-        source.clusterId() == stateImport.clusterId()
-            && source.stampOffsetMs() != BackupSource.NO_OFFSET;
-    long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
-    imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
-    imported = new RollbackRule(stateImport, current).separateHistories(imported);
-    imported = new CoverExtensions(current, source.startedAtMs()).adjustImport(imported);
-    return CoverBounds.removeDeletedRetries(imported, current);
-  }
-
-  /** A repeated restore prolongs no range, and so writes nothing. */
-  private static KeyState reuseLocalBounds(KeyState imported, KeyState current) {
-    List<Coverage> coverages = new ArrayList<>(imported.vector().getCoverages());
-    coverages.replaceAll(
-        coverage -> {
-          if (coverage instanceof RangeCoverage ranges
-              && ranges.actor().origin().isForeign()
-              && current.vector().findCoverage(ranges.actor()) instanceof RangeCoverage known) {
-            RangeCoverage repeated =
-                ranges.withImportTimes(known.localBoundMs(), known.copiedAtMs());
-            return known.merge(repeated).equals(known) ? repeated : ranges;
-          }
-          return coverage;
-        });
-    return new KeyState(
-        new VersionVector(coverages, imported.vector().getFloors()), imported.versions());
+    return stateImport.setLocalTimes(imported, current);
   }
 
   /** A restore that is interrupted removes no value without its successor. */
@@ -200,13 +209,9 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
         .applyFloors(new PrunedVersionBounds(writerFloors));
   }
 
-  private KeyState addDerivedTombstones(KeyState delta, KeyState current) {
-    KeyState merged = WriteRule.mergeUnchecked(current, delta);
-    return addRepairTombstone(delta, current, merged);
-  }
-
   /** Repair finds a change only through a version above the watermark. */
-  private KeyState addRepairTombstone(KeyState delta, KeyState current, KeyState merged) {
+  private KeyState addRepairTombstone(KeyState delta, KeyState current) {
+    KeyState merged = WriteRule.mergeUnchecked(current, delta);
     WriteTime time = stateImport.time();
     if (merged.equals(current)
         || merged.versions().stream().anyMatch(it -> it.timestampMs() >= time.stampMs())) {

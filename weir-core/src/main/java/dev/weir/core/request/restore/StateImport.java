@@ -1,13 +1,12 @@
 package dev.weir.core.request.restore;
 
+import dev.weir.core.migration.LegacyImports;
 import dev.weir.core.migration.LegacyProofs;
-import dev.weir.core.version.Actor;
+import dev.weir.core.request.restore.BackupSource.Flag;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
-import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Coverage;
 import dev.weir.core.version.KeyState;
-import dev.weir.core.version.MarkerExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBound;
 import dev.weir.core.version.PrunedVersionBounds;
@@ -17,53 +16,161 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.core.version.WriterCoverage;
 import dev.weir.core.version.WriterEntry;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Translates a key state of {@code source} into one that the cluster {@code clusterId} merges like
- * any other. It needs no state of that cluster, so imports commute and can be repeated.
+ * Prepares a key state of {@code source} for the join in the cluster {@code clusterId}, whose stamp
+ * clock has adopted the source's.
  *
- * <p>Invariant: dots, horizons, bounds and floors stay on the stamp clock of their {@link
- * ClusterOrigin}. Only the times of repair and collection are set on this cluster's stamp clock.
+ * <p>Invariant: no time that decides a join changes. A writer is the same actor in every cluster. A
+ * generated actor gets the origin of its cluster, because a floor covers it by time alone. What is
+ * new to the replica gets its present arrival stamp and a local bound, for repair and collection.
  */
 public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
-  public KeyState importState(KeyState state) {
-    long shiftMs = time.stampMs() - estimateSourceStampMs(state);
-    KeyState limited = limitWriters(state, getCopyStampMs());
-    if (source.stampOffsetMs() != BackupSource.NO_OFFSET) {
-      limited = CoverBounds.addCopyTimes(limited, getCopyStampMs(), source.stampOffsetMs());
+
+  /** Returns {@code backup} with the origins by which this cluster names its actors. */
+  KeyState assignOrigins(KeyState backup, KeyState current) {
+    boolean writersNeedOrigins =
+        source.hasFlag(Flag.FORMAT_1_BACKUP)
+            || LegacyProofs.hasLegacyRecord(backup)
+            || LegacyProofs.hasLegacyRecord(current);
+    if (!writersNeedOrigins) {
+      KeyState renamed =
+          OriginMapper.mapOrigins(backup, this::renameOrigin, this::renameWriterOrigin);
+      if (LegacyImports.showsSameWrites(backup, renamed)) {
+        return LegacyImports.omitRestoredVersions(renamed, current, toLocalId(source.clusterId()));
+      }
     }
-    KeyState renamed = OriginMapper.mapOrigins(limited, this::renameOrigin);
-    Map<Actor, Long> valueBoundsMs = new HashMap<>();
-    for (Version version : renamed.versions()) {
-      valueBoundsMs.merge(version.dot().actor(), computeValueBoundMs(version), Math::max);
-    }
-    long copiedAtMs = getCopyTimeMs(state);
-    List<Coverage> coverages =
-        renamed.vector().getCoverages().stream()
-            .map(it -> localizeCoverage(it, renamed, valueBoundsMs, shiftMs, copiedAtMs))
-            .toList();
+    return OriginMapper.mapOrigins(backup, this::renameOrigin);
+  }
+
+  private ClusterOrigin renameOrigin(ClusterOrigin origin) {
+    long id = origin.resolveClusterId(source.clusterId());
+    return origin.withClusterId(
+        source.hasFlag(Flag.NEW_ORIGIN)
+            ? ClusterOrigin.deriveClusterId(id, source.startedAtMs())
+            : toLocalId(id));
+  }
+
+  /** Only a writer that an earlier release has restored names a cluster. */
+  private ClusterOrigin renameWriterOrigin(ClusterOrigin origin) {
+    return origin.isFormat1()
+        ? renameOrigin(origin)
+        : origin.withClusterId(toLocalId(origin.clusterId()));
+  }
+
+  private long toLocalId(long id) {
+    return id == clusterId ? ClusterOrigin.THIS_CLUSTER : id;
+  }
+
+  /**
+   * Sets the arrival stamps and local bounds of {@code imported}. What {@code current} has already
+   * keeps its own, so a repeated restore, or a link in the opposite direction, changes nothing.
+   */
+  KeyState setLocalTimes(KeyState imported, KeyState current) {
+    long sourceStampMs = source.getMinStampMs(imported, time.wallMs());
+    long elapsedMs =
+        Math.max(
+            0, time.stampMs() - (sourceStampMs > 0 ? sourceStampMs : estimateStampMs(imported)));
+    KeyState arrived = imported.mapVersions(it -> setArrival(it, current.findVersion(it.dot())));
+    List<Coverage> coverages = new ArrayList<>(imported.vector().getCoverages());
+    coverages.replaceAll(
+        coverage ->
+            coverage instanceof WriterCoverage writer
+                ? WriterCoverage.of(
+                    writer.getEntries().stream()
+                        .map(it -> setLocalBound(it, arrived, current, elapsedMs))
+                        .toList())
+                : setLocalBound((RangeCoverage) coverage, arrived, current, elapsedMs));
     List<PrunedVersionBound> floors =
-        renamed.vector().getFloors().entries().stream()
-            .map(it -> it.origin().isForeign() ? localizeFloor(it, renamed, shiftMs) : it)
+        imported.vector().getFloors().entries().stream()
+            .map(it -> it.origin().isForeign() ? setLocalBound(it, imported, elapsedMs) : it)
             .toList();
     return new KeyState(
-            new VersionVector(coverages, new PrunedVersionBounds(floors)), renamed.versions())
-        .mapVersions(it -> it.withStamp(time.stampMs(), it.horizonMs()));
+        new VersionVector(coverages, new PrunedVersionBounds(floors)), arrived.versions());
   }
 
-  /** As {@link CoverBounds#limitWriters}, for a state of a backup. */
-  public static KeyState limitWriters(KeyState state, long copyStampMs) {
-    return CoverBounds.limitWriters(state, it -> !LegacyProofs.isLegacyEntry(it), copyStampMs);
+  /** For a key without a version or a stamp offset. Too low a result only delays collection. */
+  private long estimateStampMs(KeyState state) {
+    return state.vector().getCoverages().stream()
+        .mapToLong(Coverage::getLatestTimeMs)
+        .filter(timeMs -> timeMs > 0 && timeMs < getStartTimeMs())
+        .max()
+        .orElse(getStartTimeMs());
   }
 
-  /** Both terms are the source's, so this cluster's wall clock has no effect. */
-  private long getCopyStampMs() {
-    return source.stampOffsetMs() == BackupSource.NO_OFFSET
-        ? Bounds.NONE
-        : source.startedAtMs() + source.stampOffsetMs();
+  private Version setArrival(Version version, @Nullable Version held) {
+    Version copy = version.hasReachedTtl() ? version.toExpired() : version;
+    return held != null
+            && held.withArrival(0).getLifetime().compareTo(copy.withArrival(0).getLifetime()) >= 0
+        ? copy.withLifetime(held.getLifetime())
+        : copy.withArrival(time.stampMs()).withTimelineTag(0);
+  }
+
+  private WriterEntry setLocalBound(
+      WriterEntry entry, KeyState imported, KeyState current, long elapsedMs) {
+    Version version = imported.findVersion(entry.dot());
+    WriterEntry known = current.vector().findEntry(entry.dot());
+    long valueBoundMs = version == null ? Bounds.NONE : computeValueBoundMs(version, current);
+    long boundMs =
+        known != null && known.boundMs() >= entry.boundMs()
+            ? known.localBoundMs()
+            : postponeBound(entry.localBoundMs(), elapsedMs);
+    return entry.withLocalBound(Math.max(boundMs, valueBoundMs));
+  }
+
+  private RangeCoverage setLocalBound(
+      RangeCoverage ranges, KeyState imported, KeyState current, long elapsedMs) {
+    long valueBoundMs =
+        imported.versions().stream()
+            .filter(it -> it.dot().actor().equals(ranges.actor()))
+            .mapToLong(it -> computeValueBoundMs(it, current))
+            .reduce(Bounds.NONE, Math::max);
+    if (current.vector().findCoverage(ranges.actor()) instanceof RangeCoverage known) {
+      RangeCoverage repeated = ranges.withImportTimes(known.localBoundMs(), known.copiedAtMs());
+      if (valueBoundMs == Bounds.NONE && known.merge(repeated).equals(known)) {
+        return repeated;
+      }
+    }
+    boolean needsCopyTime = ranges.actor().origin().isForeign() && ranges.copiedAtMs() == 0;
+    return ranges.withImportTimes(
+        Math.max(postponeBound(ranges.localBoundMs(), elapsedMs), valueBoundMs),
+        needsCopyTime ? getCopyTimeMs(imported) : ranges.copiedAtMs());
+  }
+
+  private PrunedVersionBound setLocalBound(
+      PrunedVersionBound floor, KeyState state, long elapsedMs) {
+    return new PrunedVersionBound(
+        floor.origin(),
+        floor.generatedMs(),
+        floor.writerMs(),
+        floor.boundMs(),
+        postponeBound(floor.localBoundMs(), elapsedMs),
+        floor.wallMs() == 0
+            ? Math.max(source.startedAtMs(), getCopyTimeMs(state))
+            : floor.wallMs());
+  }
+
+  /** A new value is kept for a whole period, because only a measured age may free it. */
+  private long computeValueBoundMs(Version version, KeyState current) {
+    Version held = current.findVersion(version.dot());
+    boolean isNew =
+        held == null
+            ? !current.vector().covers(version)
+            : !held.getLifetime().equals(version.getLifetime());
+    return isNew && version.kind() == Version.Kind.VALUE
+        ? Bounds.computeBoundMs(version, time.stampMs(), graceMs)
+        : Bounds.NONE;
+  }
+
+  /**
+   * An entry lasts here for as long as it had left in the source. A whole period would let two
+   * opposite links renew it in each other's cluster for ever.
+   */
+  private static long postponeBound(long boundMs, long elapsedMs) {
+    return boundMs >= Bounds.PERMANENT - elapsedMs ? Bounds.PERMANENT : boundMs + elapsedMs;
   }
 
   /** The host that took the backup may have had a fast clock. */
@@ -76,113 +183,5 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
     return state.versions().stream()
         .mapToLong(Version::writtenAtMs)
         .reduce(getStartTimeMs(), Math::max);
-  }
-
-  private ClusterOrigin renameOrigin(ClusterOrigin origin) {
-    long id = origin.resolveClusterId(source.clusterId());
-    if (source.hasNewOrigin()) {
-      return origin.withClusterId(ClusterOrigin.deriveClusterId(id, source.startedAtMs()));
-    }
-    return origin.withClusterId(id == clusterId ? ClusterOrigin.THIS_CLUSTER : id);
-  }
-
-  /** An estimate that is too low only delays collection. */
-  private long estimateSourceStampMs(KeyState state) {
-    boolean hasOffset = source.stampOffsetMs() != BackupSource.NO_OFFSET;
-    long stampMs = hasOffset ? getStartTimeMs() + source.stampOffsetMs() : 0;
-    for (Version version : state.versions()) {
-      stampMs = Math.max(stampMs, version.timestampMs());
-    }
-    return stampMs > 0
-        ? stampMs
-        : state.vector().getCoverages().stream()
-            .mapToLong(Coverage::getLatestTimeMs)
-            .filter(timeMs -> timeMs > 0 && timeMs < getStartTimeMs())
-            .max()
-            .orElse(getStartTimeMs());
-  }
-
-  private Coverage localizeCoverage(
-      Coverage coverage,
-      KeyState state,
-      Map<Actor, Long> valueBoundsMs,
-      long shiftMs,
-      long copiedAtMs) {
-    if (!coverage.actor().origin().isForeign()) {
-      return coverage;
-    }
-    if (coverage instanceof RangeCoverage ranges) {
-      return ranges.withImportTimes(
-          Math.max(
-              shiftBound(ranges.localBoundMs(), shiftMs),
-              valueBoundsMs.getOrDefault(ranges.actor(), Bounds.NONE)),
-          ranges.copiedAtMs() == 0 ? copiedAtMs : ranges.copiedAtMs());
-    }
-    List<WriterEntry> markers = dateMarkers((WriterCoverage) coverage, state);
-    return WriterCoverage.of(
-        markers.stream().map(it -> localizeMarker(it, state, shiftMs)).toList());
-  }
-
-  /** The bound of a marker of release 0.3.0 is no wall time if the source's stamp clock leads. */
-  private List<WriterEntry> dateMarkers(WriterCoverage writer, KeyState state) {
-    long leadMs = source.stampOffsetMs();
-    ClusterOrigin origin = writer.actor().origin();
-    if (leadMs == BackupSource.NO_OFFSET
-        || leadMs <= Version.MAX_CLOCK_SKEW_MS
-        || origin.clusterId() != renameOrigin(ClusterOrigin.LOCAL).clusterId()
-        || origin.isFormat1()
-        || LegacyProofs.isLegacyEntry(writer)) {
-      return writer.getEntries();
-    }
-    var expiry = new MarkerExpiry(state);
-    return writer.getEntries().stream().map(it -> expiry.dateMarker(it, leadMs)).toList();
-  }
-
-  private WriterEntry localizeMarker(WriterEntry marker, KeyState state, long shiftMs) {
-    long boundMs = shiftBound(marker.localBoundMs(), shiftMs);
-    Version version = state.findVersion(marker.dot());
-    if (version == null || version.expiresAtMs() == Version.NEVER_EXPIRES) {
-      return marker.withLocalBound(boundMs);
-    }
-    return marker
-        .withLocalBound(Math.max(boundMs, computeValueBoundMs(version)))
-        .withExpiryTime(Math.max(marker.expiresAtMs(), version.expiresAtMs()));
-  }
-
-  private PrunedVersionBound localizeFloor(PrunedVersionBound floor, KeyState state, long shiftMs) {
-    return new PrunedVersionBound(
-        floor.origin(),
-        floor.generatedMs(),
-        floor.writerMs(),
-        floor.boundMs(),
-        shiftBound(floor.localBoundMs(), shiftMs),
-        floor.wallMs() == 0 ? computeFloorTimeMs(floor, state) : floor.wallMs());
-  }
-
-  /**
-   * Returns a time at which the source had {@code floor}. It is compared with the source's write
-   * times, so this cluster's clock may limit it only down to a source's write above the floor.
-   */
-  private long computeFloorTimeMs(PrunedVersionBound floor, KeyState state) {
-    return state.versions().stream()
-        .filter(it -> it.dot().actor().origin().clusterId() == floor.origin().clusterId())
-        .filter(it -> it.horizonMs() >= Math.max(floor.generatedMs(), floor.writerMs()))
-        .mapToLong(it -> Math.max(it.writtenAtMs(), getStartTimeMs()))
-        .max()
-        .orElseGet(() -> Math.max(source.startedAtMs(), getCopyTimeMs(state)));
-  }
-
-  /** A value is kept for a whole TTL, because only wall clocks say how much of it has passed. */
-  private long computeValueBoundMs(Version version) {
-    return version.kind() == Version.Kind.VALUE
-        ? Bounds.computeBoundMs(version, time.stampMs(), graceMs)
-        : Bounds.NONE;
-  }
-
-  /** An entry lasts here for as long as it had left in the source when the backup started. */
-  private long shiftBound(long sourceBoundMs, long shiftMs) {
-    return sourceBoundMs >= Bounds.PERMANENT - Math.max(0, shiftMs)
-        ? Bounds.PERMANENT
-        : Math.max(time.stampMs(), sourceBoundMs + shiftMs);
   }
 }

@@ -64,7 +64,9 @@ class BackupPageTest {
 
   private static RestorePage decodeRestorePage(List<KeyEntry> entries) {
     return RestorePage.fromBytes(
-        new RestorePage(new BackupPage(entries, null), new BackupSource(1, 0, false)).toBytes());
+        new RestorePage(
+                new BackupPage(entries, null), new BackupSource(1, 0, BackupSource.NO_OFFSET))
+            .toBytes());
   }
 
   private static KeyEntry createEntry(Version version) {

@@ -16,6 +16,7 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
@@ -124,7 +125,12 @@ class LegacyImportTest {
 
   @Test
   void deleteEntryCoversValueOfEarlierBackupOfFormat1() {
-    var source = new BackupSource(PRIMARY_ID, START_MS, true);
+    var source =
+        new BackupSource(
+            PRIMARY_ID,
+            START_MS,
+            BackupSource.NO_OFFSET,
+            Set.of(BackupSource.Flag.FORMAT_1_STATES, BackupSource.Flag.FORMAT_1_BACKUP));
     KeyState backup = createWrite(WRITER_DOT, START_MS);
 
     assertThat(readDots(restoreState(backup, source, IMPORTED_DELETE_OF_FORMAT_1, STANDBY_ID)))
@@ -150,8 +156,7 @@ class LegacyImportTest {
 
   private static KeyState restoreState(
       KeyState backup, long sourceId, long startedAtMs, KeyState current, long clusterId) {
-    return restoreState(
-        backup, new BackupSource(sourceId, startedAtMs, false, 0), current, clusterId);
+    return restoreState(backup, new BackupSource(sourceId, startedAtMs, 0), current, clusterId);
   }
 
   private static KeyState restoreState(

@@ -31,15 +31,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Three clusters with different outages write one key, and restore each other's backups. Writers
- * move between them, retry there and restart their sequences. The oracle uses only the identities
- * of the writes and real time.
+ * Three clusters write one key, and restore each other's backups. Writers move between them, retry
+ * there and restart their sequences. The oracle uses only the identities of the writes and real
+ * time.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class OriginModelTest {
   private static final long FIRST_SEED = Long.getLong("restore.firstSeed", 0);
   private static final long GRACE_MS = 60_000;
-  private static final long DAY_MS = 86_400_000;
+
   private static final int STEP_COUNT = 60;
 
   /** The first writer restarts its sequence after a pause of {@link #RESTART_PAUSE_MS}. */
@@ -90,7 +90,7 @@ class OriginModelTest {
         Cluster cluster = clusters.get(random.nextInt(3));
         long outageMs = random.nextInt(20) == 0 ? random.nextInt(400_000) : 0;
         wallMs += outageMs + 1 + random.nextInt(random.nextInt(3) == 0 ? 100_000 : 5_000);
-        cluster.offsetMs -= outageMs;
+
         if (losesData && step % 20 == 19) {
           cluster.loseData(backups.get(random.nextInt(step)));
         }
@@ -146,7 +146,7 @@ class OriginModelTest {
 
     final class Cluster {
       final long id;
-      long offsetMs = random.nextInt(3) == 0 ? -DAY_MS : 0;
+
       ClusterOrigin generatedOrigin = ClusterOrigin.LOCAL;
       KeyState state = KeyState.EMPTY;
       BitSet knownWrites = new BitSet();
@@ -156,7 +156,7 @@ class OriginModelTest {
       }
 
       WriteTime getTime() {
-        return new WriteTime(wallMs + offsetMs, wallMs + offsetMs - 3_000, wallMs);
+        return new WriteTime(wallMs, wallMs - 3_000, wallMs);
       }
 
       void writeVersion(Version unstamped, boolean hasContext) {
@@ -176,9 +176,6 @@ class OriginModelTest {
                 : VersionVector.EMPTY;
         Dot dot = version.dot().withOrigin(ClusterOrigin.LOCAL);
         boolean canRestart = dot.actor().isWriter() && version.getTtlMs() == WRITER_TTLS_MS[0];
-        if (canRestart && state.vector().covers(version)) {
-          return; // An outage has prolonged this cluster's own marker, which refuses the restart.
-        }
         writes[writeCount] =
             new Write(
                 version,
@@ -194,23 +191,19 @@ class OriginModelTest {
 
       Backup createBackup() {
         return new Backup(
-            new BackupSource(id, wallMs, false, offsetMs), state, (BitSet) knownWrites.clone());
+            new BackupSource(id, wallMs, /* stampOffsetMs= */ 0),
+            state,
+            (BitSet) knownWrites.clone());
       }
 
       void restoreBackups(Backup first, Backup second) {
         wallMs++;
         knownWrites.or(first.knownWrites);
         knownWrites.or(second.knownWrites);
-        List<Dot> importedDots = readDots(mergeImport(mergeImport(state, second), first));
+        List<Dot> importedDots = readDots(restoreBackup(restoreBackup(state, second), first));
         state = restoreBackup(restoreBackup(state, first), second);
-        if (!losesData) {
-          assertThat(importedDots).as("bare imports in reverse order").isEqualTo(readDots(state));
-        }
+        assertThat(importedDots).as("in reverse order").isEqualTo(readDots(state));
         checkRead();
-      }
-
-      KeyState mergeImport(KeyState current, Backup backup) {
-        return WriteRule.mergeUnchecked(current, createImport(backup).importState(backup.state));
       }
 
       KeyState restoreBackup(KeyState current, Backup backup) {

@@ -8,7 +8,6 @@ import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
-import dev.weir.core.version.CoverBounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -27,7 +26,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A writer restarts its sequence without an epoch, after a data loss or in a standby. */
+/**
+ * A writer retries or restarts without an epoch, after a data loss or in a standby. A restore
+ * applies the contract of one cluster: a sequence replaces the lower ones until its period ends.
+ */
 class RestartedWriterTest {
   private static final long NO_TTL = Version.NEVER_EXPIRES;
   private static final long TTL_MS = 600_000;
@@ -39,31 +41,91 @@ class RestartedWriterTest {
   private record Backup(BackupSource source, KeyState state) {}
 
   private long wallMs = 1_800_000_000_000L;
+  private long epoch;
   private final Cluster primary = new Cluster(1);
   private final Cluster standby = new Cluster(2);
 
+  /** The cluster clock resumes at a snapshot's value if it counts no downtime. */
+  private boolean rollbackRepeatsStamps;
+
   @ParameterizedTest
-  @ValueSource(longs = {NO_TTL, TTL_MS})
-  void lostSequenceBecomesSiblingOfRestartUntilTheWriterPassesIt(long ttlMs) {
-    primary.restoreBackup(loseSequenceAndRestart(ttlMs));
-    assertThat(primary.readSequences()).containsExactly(1L, 100L);
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lostSequenceReplacesRestartWithinItsPeriodAfterSavingIt(
+      boolean hasTtl, boolean isFromStandby) {
+    Backup lost = loseSequenceAndRestart(hasTtl ? TTL_MS : NO_TTL);
+    standby.restoreBackup(lost);
 
-    primary.writeSequence(2, ttlMs);
-    assertThat(primary.readSequences()).containsExactly(2L, 100L);
+    primary.restoreBackup(isFromStandby ? standby.createBackup() : lost);
 
-    primary.writeSequence(101, ttlMs);
-    assertThat(primary.state.versions()).hasSize(1);
-    assertThat(primary.readSequences()).containsExactly(101L);
+    assertThat(primary.savedSequences).containsExactly(1L);
+    primary.assertRefused(2);
+    assertConvergence(List.of(100L));
+    primary.writeSequence(101, NO_TTL);
+    assertConvergence(List.of(101L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void backupsAroundTheLossGiveOneResultInEitherOrder(long targetId, boolean isNewestFirst) {
+    Backup earlier = loseSequenceAndRestart(NO_TTL);
+    Backup later = primary.createBackup();
+    var target = new Cluster(targetId);
+
+    target.restoreBackup(isNewestFirst ? later : earlier);
+    target.restoreBackup(isNewestFirst ? earlier : later);
+
+    assertThat(target.readSequences()).containsExactly(100L);
+    assertThat(target.savedSequences).isEqualTo(isNewestFirst ? List.of(1L) : List.of());
+    assertThat(target.presumedReplacedCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void standbyReportsRestartAfterRollbackThatItsCopyReplaces(boolean hasTtl, boolean isDeleted) {
+    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
+    rollBackAfterCopy(ttlMs, isDeleted, 500_000);
+    primary.writeSequence(1, ttlMs);
+
+    standby.restoreBackup(primary.createBackup());
+
+    assertThat(standby.readSequences()).isEqualTo(isDeleted ? List.of() : List.of(100L));
+    assertThat(standby.presumedReplacedCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void restartWithEpochOrAfterThePeriodSurvivesRollback(boolean hasEpoch, boolean isDeleted) {
+    rollBackAfterCopy(hasEpoch ? NO_TTL : TTL_MS, isDeleted, 500_000);
+    Backup earlier = standby.createBackup();
+    epoch = hasEpoch ? 1 : 0;
+    wallMs += hasEpoch ? 0 : TTL_MS;
+
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      (sequence == 2 ? standby : primary).writeSequence(sequence, NO_TTL);
+      primary.restoreBackup(earlier);
+      assertConvergence(List.of(sequence));
+    }
+
+    assertThat(primary.savedSequences).isEmpty();
+    assertThat(standby.savedSequences).isEmpty();
+  }
+
+  /** Otherwise each cluster would import the entry again after collecting it, for ever. */
   @Test
-  void restoreOnReplicaThatMissedTheRestartRemovesNoValue() {
-    var staleReplica = new Cluster(primary.id);
-    staleReplica.restoreBackup(loseSequenceAndRestart(NO_TTL));
+  void oppositeLinksForgetAnEndedSequenceOfABusyKey() {
+    primary.writeSequence(1, TTL_MS);
+    var other = new Actor(true, new byte[] {'x'});
+    for (long sequence = 1; sequence < 100; sequence++) {
+      wallMs += WRITE_INTERVAL_MS;
+      Version version = Version.ofValue(new Dot(other, sequence, 0), wallMs, NO_TTL, new byte[1]);
+      primary.applyWrite(primary.stampWrite(version, primary.readContext()));
+      standby.restoreBackup(primary.createBackup());
+      wallMs += WRITE_INTERVAL_MS;
+      primary.restoreBackup(standby.createBackup());
+    }
 
-    primary.mergeRepair(staleReplica.state);
-
-    assertThat(primary.readSequences()).containsExactly(1L, 100L);
+    assertThat(List.of(primary, standby))
+        .allMatch(it -> it.state.vector().findCoverage(WRITER) == null);
   }
 
   @ParameterizedTest
@@ -81,43 +143,17 @@ class RestartedWriterTest {
     assertThat(primary.readSequences()).containsExactly(100L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void backupsAroundTheLossKeepBothSequencesInEitherOrder(long targetId, boolean isNewestFirst) {
-    Backup earlier = loseSequenceAndRestart(NO_TTL);
-    Backup later = primary.createBackup();
-    var target = new Cluster(targetId);
-
-    target.restoreBackup(isNewestFirst ? later : earlier);
-    target.restoreBackup(isNewestFirst ? earlier : later);
-
-    assertThat(target.readSequences()).containsExactly(1L, 100L);
-  }
-
-  @Test
-  void standbyReplicaThatMissedTheLaterBackupRemovesNoRestart() {
-    Backup earlier = loseSequenceAndRestart(NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    standby.restoreBackup(earlier);
-    var staleReplica = new Cluster(standby.id);
-    staleReplica.restoreBackup(earlier);
-
-    standby.mergeRepair(staleReplica.state);
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
   /** Each replica gets some of the backups, in any order, with repair in between. */
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "2, false", "2, true"})
-  void replicasKeepEachSequenceThatNoLaterWriteExceeds(long targetId, boolean hasStalledHorizon) {
+  void replicasKeepTheHighestSequenceOfAllLosses(long targetId, boolean hasStalledHorizon) {
     for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed);
       var source = new Cluster(primary.id);
       source.maxHorizonMs = hasStalledHorizon ? wallMs : Long.MAX_VALUE;
       long ttlMs = random.nextBoolean() ? NO_TTL : TTL_MS;
       List<Backup> backups = new ArrayList<>();
-      List<Long> expected = new ArrayList<>();
+      long highestSequence = 0;
       for (long sequence : random.longs(1, 100).distinct().limit(8).toArray()) {
         source.state = KeyState.EMPTY;
         source.writeSequence(sequence, ttlMs);
@@ -125,8 +161,7 @@ class RestartedWriterTest {
           source.restoreBackup(backups.get(random.nextInt(backups.size())));
         }
         backups.add(source.createBackup());
-        expected.removeIf(it -> it < sequence);
-        expected.add(0, sequence);
+        highestSequence = Math.max(highestSequence, sequence);
       }
       var replicas = List.of(new Cluster(targetId), new Cluster(targetId), new Cluster(targetId));
       Collections.shuffle(backups, random);
@@ -137,7 +172,9 @@ class RestartedWriterTest {
       }
       replicas.forEach(it -> replicas.get(0).mergeRepair(it.state));
 
-      assertThat(replicas.get(0).readSequences()).as("seed=%d", seed).isEqualTo(expected);
+      assertThat(replicas.get(0).readSequences())
+          .as("seed=%d", seed)
+          .containsExactly(highestSequence);
     }
   }
 
@@ -175,21 +212,6 @@ class RestartedWriterTest {
     assertConvergence(List.of(3L));
   }
 
-  /** Release 0.4.0 imported every backup as this one imports a backup without a stamp offset. */
-  @Test
-  void nextCopyRemovesReplacedValueThatAnEarlierReleaseKept() {
-    KeyState hint = primary.createWrite(3, NO_TTL, VersionVector.EMPTY);
-    primary.writeSequence(2, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    primary.mergeRepair(hint);
-    standby.restoreBackup(new Backup(new BackupSource(primary.id, wallMs, false), primary.state));
-    assertThat(standby.readSequences()).containsExactly(2L, 3L);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(3L);
-  }
-
   /** Otherwise two opposite links would send the key back and forth without end. */
   @Test
   void laterCopyOfUnchangedWriterChangesNoState() {
@@ -206,27 +228,7 @@ class RestartedWriterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void restartAfterRollbackSurvivesBackupWithLaterStamp(boolean isNewestFirst) {
-    primary.writeSequence(100, NO_TTL);
-    wallMs += TTL_MS;
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-    Backup later = primary.createBackup();
-
-    standby.restoreBackup(isNewestFirst ? later : earlier);
-    standby.restoreBackup(isNewestFirst ? earlier : later);
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-
-    primary.writeSequence(2, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    assertThat(standby.readSequences()).containsExactly(2L, 100L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void standbyAdoptsExpiryTimeOfFirstAttempt(boolean isNewestFirst) {
+  void standbyAdoptsExpiryTimeOfLatestAttempt(boolean isNewestFirst) {
     KeyState hint = primary.createWrite(1, TTL_MS, VersionVector.EMPTY);
     primary.writeSequence(1, TTL_MS);
     Backup earlier = primary.createBackup();
@@ -240,15 +242,13 @@ class RestartedWriterTest {
     assertThat(standby.state.versions())
         .filteredOn(it -> it.isLive(wallMs))
         .extracting(Version::expiresAtMs)
-        .containsExactly(hint.versions().get(0).expiresAtMs());
+        .containsExactly(earlier.state.versions().get(0).expiresAtMs());
   }
 
-  /** The retry's stamp is below the first attempt's, or between that and the copy's. */
   @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void linkedClustersKeepTheExpiryTimeOfARetryAfterRollback(
-      boolean hasLowerStamp, boolean isReverseLinkFirst) {
-    retryAfterRollback(hasLowerStamp);
+  @ValueSource(booleans = {false, true})
+  void linkedClustersKeepTheExpiryTimeOfARetryAfterRollback(boolean isReverseLinkFirst) {
+    retryAfterRollback(LONG_ROLLBACK_MS);
     List<Long> expectedTimesMs = primary.readExpiryTimesMs();
     wallMs += 10 * WRITE_INTERVAL_MS;
 
@@ -263,8 +263,9 @@ class RestartedWriterTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void successorReplacesARetryAfterRollbackInTheStandby(boolean hasLowerStamp, boolean isDelete) {
-    retryAfterRollback(hasLowerStamp);
+  void successorReplacesARetryAfterRollbackInTheStandby(boolean repeatsStamps, boolean isDelete) {
+    rollbackRepeatsStamps = repeatsStamps;
+    retryAfterRollback(9 * WRITE_INTERVAL_MS);
     standby.restoreBackup(primary.createBackup());
     if (isDelete) {
       primary.deleteWithContext();
@@ -281,7 +282,7 @@ class RestartedWriterTest {
 
   @Test
   void retryAfterRollbackRevivesNoValueThatTheStandbyHasDeleted() {
-    retryAfterRollback(/* hasLowerStamp= */ true);
+    retryAfterRollback(LONG_ROLLBACK_MS);
     standby.deleteWithContext();
 
     standby.restoreBackup(primary.createBackup());
@@ -292,7 +293,7 @@ class RestartedWriterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void earlierBackupShortensNoRetryAfterRollbackInTheStandby(boolean isStandbyEmpty) {
-    Backup earlier = retryAfterRollback(/* hasLowerStamp= */ true);
+    Backup earlier = retryAfterRollback(LONG_ROLLBACK_MS);
     if (isStandbyEmpty) {
       standby.state = KeyState.EMPTY;
     }
@@ -304,7 +305,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-84: the held retry's horizon is above the rolled-back bound of its delete")
   void deleteRemovesACopiedRetryAfterLongRollback() {
     retryAfterRollback(LONG_ROLLBACK_MS);
     Backup retry = primary.createBackup();
@@ -319,7 +319,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-84: only wall time shows that the deleted attempt followed the held one")
   void deleteRemovesFirstAttemptAfterLongRollbackIfTheRetryWasNotCopied() {
     retryAfterRollback(LONG_ROLLBACK_MS);
     primary.deleteWithContext();
@@ -330,17 +329,29 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-84: only wall time shows that the higher sequence followed the held one")
   void higherSequenceReplacesLostOneAfterLongRollback() {
     primary.writeSequence(1, TTL_MS);
     standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= LONG_ROLLBACK_MS;
+    rollBackPrimary(LONG_ROLLBACK_MS);
     primary.writeSequence(2, TTL_MS);
 
     standby.restoreBackup(primary.createBackup());
 
     assertThat(standby.readSequences()).containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedToFail("BK-84: only wall time shows that the higher sequence followed the held one")
+  void higherSequenceReplacesLostOneAfterLongRollbackThatRepeatsStamps() {
+    rollbackRepeatsStamps = true;
+    higherSequenceReplacesLostOneAfterLongRollback();
+  }
+
+  @Test
+  @ExpectedToFail("BK-84: only wall time shows that the deleted attempt followed the held one")
+  void deleteRemovesFirstAttemptAfterLongRollbackThatRepeatsStamps() {
+    rollbackRepeatsStamps = true;
+    deleteRemovesFirstAttemptAfterLongRollbackIfTheRetryWasNotCopied();
   }
 
   /** As in the two tests above, the last import has a lower stamp and a later wall time. */
@@ -381,28 +392,23 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(1L);
   }
 
-  private Backup retryAfterRollback(boolean hasLowerStamp) {
-    return retryAfterRollback((hasLowerStamp ? 9 : 3) * WRITE_INTERVAL_MS);
-  }
-
   /** Returns the backup of the first attempt, which the standby has restored. */
   private Backup retryAfterRollback(long rollbackMs) {
     primary.writeSequence(1, TTL_MS);
     wallMs += 4 * WRITE_INTERVAL_MS;
     Backup backup = primary.createBackup();
     standby.restoreBackup(backup);
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= rollbackMs;
+    rollBackPrimary(rollbackMs);
     primary.writeSequence(1, TTL_MS);
     return backup;
   }
 
   @ParameterizedTest
   @ValueSource(longs = {NO_TTL, TTL_MS})
-  void bothClustersShowTheFirstAttemptAfterARetryInTheStandby(long ttlMs) {
+  void bothClustersShowTheLatestAttemptAfterARetryInTheStandby(long ttlMs) {
     primary.writeSequence(1, ttlMs);
-    long firstAttemptMs = wallMs;
     standby.writeSequence(1, ttlMs);
+    long latestAttemptMs = wallMs;
     wallMs += WRITE_INTERVAL_MS;
 
     standby.restoreBackup(primary.createBackup());
@@ -412,56 +418,8 @@ class RestartedWriterTest {
       assertThat(cluster.state.selectVisibleVersions(0).versions())
           .filteredOn(it -> it.isLive(wallMs))
           .extracting(Version::writtenAtMs)
-          .containsExactly(firstAttemptMs);
+          .containsExactly(latestAttemptMs);
     }
-  }
-
-  @Test
-  void restartAfterRollbackSurvivesLaterCopyOfDeletedSequence() {
-    primary.writeSequence(100, NO_TTL);
-    primary.deleteWithContext();
-    wallMs += TTL_MS;
-    standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L);
-  }
-
-  /** The restart's stamp is in the extension of the lost marker, or precedes that marker. */
-  @ParameterizedTest
-  @CsvSource({
-    "false, false, 200000", "false, true, 200000", "true, false, 200000", "true, true, 200000",
-    "false, false, 500000", "false, true, 500000", "true, false, 500000", "true, true, 500000"
-  })
-  void standbyFollowsWriterThatRestartedAfterRollback(
-      boolean hasTtl, boolean isDeleted, long rollbackMs) {
-    long ttlMs = hasTtl ? 10 * TTL_MS : NO_TTL;
-    rollBackAfterCopy(ttlMs, isDeleted, rollbackMs);
-    List<Long> lost = isDeleted ? List.of() : List.of(100L);
-
-    for (long sequence = 1; sequence <= 2; sequence++) {
-      primary.writeSequence(sequence, ttlMs);
-      standby.restoreBackup(primary.createBackup());
-      assertThat(standby.readSequences()).startsWith(sequence).hasSize(lost.size() + 1);
-    }
-    KeyState expected = standby.state;
-    wallMs += 1_000;
-    standby.restoreBackup(primary.createBackup());
-    assertThat(standby.state.vector()).isEqualTo(expected.vector());
-
-    primary.deleteWithContext();
-    standby.restoreBackup(primary.createBackup());
-    assertThat(standby.readSequences()).isEqualTo(lost);
-
-    primary.writeSequence(3, ttlMs);
-    standby.restoreBackup(primary.createBackup());
-    primary.writeSequence(101, ttlMs);
-    standby.restoreBackup(primary.createBackup());
-    assertThat(standby.readSequences()).containsExactly(101L);
   }
 
   @ParameterizedTest
@@ -479,63 +437,7 @@ class RestartedWriterTest {
     standby.restoreBackup(primary.createBackup());
     standby.restoreBackup(earlier);
 
-    assertThat(standby.readSequences()).isEqualTo(primary.readSequences());
-  }
-
-  @Test
-  void restartAfterRollbackSurvivesRepairWithStaleReplica() {
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ true, 500_000);
-    primary.writeSequence(1, TTL_MS / 10);
-    var staleReplica = new Cluster(standby.id);
-    staleReplica.restoreBackup(primary.createBackup());
-    standby.restoreBackup(primary.createBackup());
-
-    standby.mergeRepair(staleReplica.state);
-    staleReplica.mergeRepair(standby.state);
-    assertThat(staleReplica.readSequences()).containsExactly(1L);
-    standby.assertRefused(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {NO_TTL, 10 * TTL_MS})
-  void continuedRestartOutlivesTheMarkerOfItsPredecessor(long ttlMs) {
-    primary.writeSequence(100, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.writeSequence(1, TTL_MS);
-    standby.restoreBackup(primary.createBackup());
-    standby.writeSequence(2, ttlMs);
-    assertThat(standby.readSequences()).containsExactly(2L, 100L);
-
-    wallMs += 3 * TTL_MS;
-    standby.mergeRepair(KeyState.EMPTY);
-    standby.mergeRepair(KeyState.EMPTY);
-
-    assertThat(standby.readSequences()).containsExactly(2L, 100L);
-  }
-
-  /** Only a replica whose watermark lags still has the restart's marker. */
-  @Test
-  void restartDoesNotContinueAfterAnotherReplicaMayHaveCollectedItsMarker() {
-    primary.writeSequence(100, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.writeSequence(1, TTL_MS);
-    standby.restoreBackup(primary.createBackup());
-    long laggingWatermarkMs = standby.getTime().horizonMs();
-    wallMs += 2 * TTL_MS;
-    var otherReplica = new Cluster(standby.id);
-    otherReplica.mergeRepair(standby.state);
-    KeyState write = standby.createWrite(2, NO_TTL, VersionVector.EMPTY);
-
-    otherReplica.mergeRepair(write);
-    WriteRule.Decision decision =
-        WriteRule.decideWrite(standby.state, write, Origin.CLIENT, laggingWatermarkMs);
-
-    assertThat(otherReplica.state.merge(decision.state()).hasVersion(new Dot(WRITER, 2, 0)))
-        .as("a hint's delivery removes the write")
-        .isFalse();
-    assertThat(decision.result().status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    assertThat(standby.readSequences()).isEqualTo(successor == 101 ? List.of(101L) : List.of());
   }
 
   @ParameterizedTest
@@ -552,31 +454,6 @@ class RestartedWriterTest {
 
     assertThat(entryCounts.subList(2, 6)).containsOnly(entryCounts.get(2));
     assertThat(primary.readSequences()).containsExactly(100L);
-  }
-
-  @Test
-  void restartAfterRollbackSurvivesFailback() {
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ true, 200_000);
-    primary.writeSequence(1, NO_TTL);
-
-    assertConvergence(List.of(1L));
-    primary.writeSequence(2, NO_TTL);
-    assertConvergence(List.of(2L));
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
-  void restartAfterRollbackSurvivesLaterRestoreOfSequenceWithHigherStamp() {
-    primary.writeSequence(100, NO_TTL);
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-
-    standby.restoreBackup(earlier);
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
   }
 
   /** A resumed backup keeps the times of its start, which precede the outage. */
@@ -607,7 +484,6 @@ class RestartedWriterTest {
 
   /** The writes after the rollback have lower stamps than the start of the resumed backup. */
   @Test
-  @ExpectedToFail("BK-77: the command of 0.4.0 records no start for a file")
   void backupThatWasResumedAfterRollbackRevivesNoSequence() {
     BackupSource start = primary.createBackup().source;
     primary.offsetMs -= TTL_MS;
@@ -616,7 +492,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-80: the command of 0.4.0 records no start for a file")
   void backupThatWasResumedAfterOutageRevivesNoSequenceBesideRecentSibling() {
     BackupSource start = primary.createBackup().source;
     wallMs += 1_000;
@@ -635,24 +510,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  void restartAfterRollbackSurvivesSequenceThatWasWrittenUnderFastClocks() {
-    wallMs += 6 * TTL_MS;
-    primary.offsetMs -= 6 * TTL_MS;
-    primary.writeSequence(100, NO_TTL);
-    wallMs -= 6 * TTL_MS;
-    primary.offsetMs += 6 * TTL_MS;
-    wallMs += WRITE_INTERVAL_MS;
-    standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
-  @Test
   void collectedDeleteInResumedBackupRemovesEarlierSequence() {
     writeOtherSibling();
     BackupSource start = primary.createBackup().source;
@@ -665,22 +522,6 @@ class RestartedWriterTest {
     standby.restoreBackup(other);
 
     assertThat(standby.readSequences()).containsExactly(7L);
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: the same states follow from an outage during the backup")
-  void restartAfterRollbackSurvivesDeleteThatWasCollectedDuringBackup() {
-    writeOtherSibling();
-    Backup start = primary.createBackup();
-    writeAndCollectDelete(100);
-    standby.restoreBackup(new Backup(start.source, primary.createBackup().state));
-    primary.state = start.state;
-    primary.offsetMs = start.source.startedAtMs() - wallMs;
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L, 7L);
   }
 
   @ParameterizedTest
@@ -705,27 +546,11 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-78: the cover bound of a client's marker is no stamp of a copy")
   void repeatedRestoreRevivesNoSequenceThatAClientOfTheTargetReplacedAfterRollback() {
     Backup earlier = loseSequenceAndWriteExpiringSuccessor();
     primary.restoreBackup(earlier);
 
     assertRepeatedRestoreRevivesNoSequence(primary, earlier);
-  }
-
-  @Test
-  void markerThatIsRetainedAfterRollbackCoversNoLaterRestart() {
-    standby.restoreBackup(loseSequenceAndWriteExpiringSuccessor());
-    for (long sequence = 12; sequence < 20; sequence++) {
-      primary.writeSequence(sequence, TTL_MS);
-      assertConvergence(List.of(sequence));
-    }
-    primary.state = KeyState.EMPTY;
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L, 19L);
   }
 
   /** The source loses the key before each write. Two of three replicas get each backup. */
@@ -787,81 +612,6 @@ class RestartedWriterTest {
     primary.mergeRepair(KeyState.EMPTY);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartAfterRollbackSurvivesSequenceThatWasWrittenDuringBackup(boolean hasOutage) {
-    BackupSource start = primary.createBackup().source;
-    if (hasOutage) {
-      primary.advanceOutage();
-    }
-    primary.writeSequence(100, NO_TTL);
-    standby.restoreBackup(new Backup(start, primary.createBackup().state));
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
-  /** After a rollback by {@code TTL_MS}, the restart has the stamp offset from before the step. */
-  @ParameterizedTest
-  @ValueSource(longs = {200_000, TTL_MS, 900_000})
-  void restartAfterBackwardStepAndRollbackReachesTheStandby(long rollbackMs) {
-    wallMs -= TTL_MS;
-    primary.offsetMs += TTL_MS;
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, rollbackMs);
-    primary.writeSequence(1, NO_TTL);
-
-    standby.restoreBackup(primary.createBackup());
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: the same states follow from a backward step of the wall clocks")
-  void restartAfterRollbackSurvivesLaterRestoreIntoItsOwnCluster() {
-    primary.writeSequence(100, NO_TTL);
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-
-    primary.restoreBackup(earlier);
-
-    assertThat(primary.readSequences()).containsExactly(1L, 100L);
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: another cluster's copy has no time at which the source had the sequence")
-  void restartAfterRollbackSurvivesLaterRestoreFromTheStandby() {
-    rollBackAfterCopy(NO_TTL, /* isDeleted= */ false, TTL_MS);
-    primary.writeSequence(1, NO_TTL);
-
-    primary.restoreBackup(standby.createBackup());
-
-    assertThat(primary.readSequences()).containsExactly(1L, 100L);
-  }
-
-  @Test
-  @ExpectedToFail("BK-57: a replica that has missed the restart cannot spare it")
-  void restartAfterRollbackSurvivesLaterRestoreOnStaleReplica() {
-    primary.writeSequence(100, NO_TTL);
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-    var staleReplica = new Cluster(standby.id);
-
-    standby.restoreBackup(earlier);
-    staleReplica.restoreBackup(earlier);
-    standby.mergeRepair(staleReplica.state);
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
   @Test
   void backwardStepOfWallClocksKeepsNoReplacedSequenceInTheStandby() {
     primary.writeSequence(1, NO_TTL);
@@ -877,7 +627,6 @@ class RestartedWriterTest {
   }
 
   @Test
-  @ExpectedToFail("BK-57: a value that was backed up under fast clocks passes for a later restart")
   void backupUnderFastClocksRevivesNoReplacedSequence() {
     primary.writeSequence(1, NO_TTL);
     Backup earlier = primary.createBackup();
@@ -893,23 +642,6 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(2L);
   }
 
-  /** A backup that starts in the target's future is no evidence against a rollback. */
-  @Test
-  void restartAfterRollbackOfSourceWithFastClocksReachesTheStandby() {
-    primary.writeSequence(100, NO_TTL);
-    Backup earlier = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= TTL_MS;
-    primary.writeSequence(1, NO_TTL);
-    Backup later = primary.createBackup();
-    wallMs -= 6 * TTL_MS;
-
-    standby.restoreBackup(earlier);
-    standby.restoreBackup(later);
-
-    assertThat(standby.readSequences()).containsExactly(1L, 100L);
-  }
-
   /** The standby copies sequence 100 after 300 s, and the primary then returns to a snapshot. */
   private void rollBackAfterCopy(long ttlMs, boolean isDeleted, long rollbackMs) {
     primary.writeSequence(100, ttlMs);
@@ -918,61 +650,7 @@ class RestartedWriterTest {
     }
     wallMs += 300_000;
     standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.offsetMs -= rollbackMs;
-  }
-
-  @Test
-  void restartContinuesInStandbyThatHasBothBackups() {
-    standby.restoreBackup(loseSequenceAndRestart(NO_TTL));
-    standby.restoreBackup(primary.createBackup());
-
-    standby.writeSequence(2, NO_TTL);
-    standby.writeSequence(3, NO_TTL);
-
-    assertConvergence(List.of(3L, 100L));
-  }
-
-  @Test
-  void writerThatRestartedAfterTheLossContinuesInTheStandby() {
-    primary.restoreBackup(loseSequenceAndRestart(NO_TTL));
-    primary.applyWrite(primary.createWrite(9, NO_TTL, primary.readContext()));
-    standby.restoreBackup(primary.createBackup());
-
-    standby.assertRefused(8);
-    standby.writeSequence(10, NO_TTL);
-
-    assertConvergence(List.of(10L));
-  }
-
-  @Test
-  void restartsAfterTwoLossesAllSurvive() {
-    Backup first = loseSequenceAndRestart(NO_TTL);
-    primary.writeSequence(50, NO_TTL);
-    Backup second = primary.createBackup();
-    primary.state = KeyState.EMPTY;
-    primary.writeSequence(1, NO_TTL);
-
-    primary.restoreBackup(first);
-    primary.restoreBackup(second);
-
-    assertThat(primary.readSequences()).containsExactly(1L, 50L, 100L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {NO_TTL, TTL_MS})
-  void mutualRestoresConvergeAfterTheLoss(long ttlMs) {
-    standby.restoreBackup(loseSequenceAndRestart(ttlMs));
-    for (long sequence = 2; sequence < 10; sequence++) {
-      primary.writeSequence(sequence, ttlMs);
-      assertConvergence(List.of(sequence, 100L));
-    }
-
-    primary.deleteWithContext();
-    assertConvergence(List.of());
-
-    primary.writeSequence(10, ttlMs);
-    assertConvergence(List.of(10L));
+    rollBackPrimary(rollbackMs);
   }
 
   @ParameterizedTest
@@ -1034,7 +712,6 @@ class RestartedWriterTest {
     assertConvergence(List.of(2L));
   }
 
-  /** Returns the backup that has the lost sequence 100. */
   @ParameterizedTest
   @ValueSource(longs = {NO_TTL, TTL_MS})
   void contextReplacesSuccessorOfSequenceWithLeadingStamp(long ttlMs) {
@@ -1061,27 +738,6 @@ class RestartedWriterTest {
     standby.assertRefused(150);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restartWithLeadingStampContinuesInTheStandby(boolean isLostSequenceDeleted) {
-    primary.offsetMs = 6 * TTL_MS;
-    primary.writeSequence(100, NO_TTL);
-    if (isLostSequenceDeleted) {
-      primary.deleteWithContext();
-    }
-    standby.restoreBackup(primary.createBackup());
-    primary.state = KeyState.EMPTY;
-    primary.writeSequence(1, NO_TTL);
-    standby.restoreBackup(primary.createBackup());
-
-    standby.writeSequence(2, NO_TTL);
-
-    assertThat(standby.readSequences())
-        .isEqualTo(isLostSequenceDeleted ? List.of(2L) : List.of(2L, 100L));
-    standby.writeSequence(3, NO_TTL);
-    assertThat(standby.readSequences()).contains(3L);
-  }
-
   /** The primary was formed under fast wall clocks. */
   private void replaceSequenceWithLeadingStamp(long ttlMs) {
     primary.offsetMs = 6 * TTL_MS;
@@ -1092,6 +748,12 @@ class RestartedWriterTest {
     assertThat(standby.readSequences()).containsExactly(200L);
   }
 
+  private void rollBackPrimary(long rollbackMs) {
+    primary.state = KeyState.EMPTY;
+    primary.offsetMs -= rollbackRepeatsStamps ? rollbackMs : 0;
+  }
+
+  /** Returns the backup that has the lost sequence 100. */
   private Backup loseSequenceAndRestart(long ttlMs) {
     primary.writeSequence(100, ttlMs);
     Backup backup = primary.createBackup();
@@ -1131,6 +793,8 @@ class RestartedWriterTest {
     long offsetMs;
     long maxHorizonMs = Long.MAX_VALUE;
     KeyState state = KeyState.EMPTY;
+    final List<Long> savedSequences = new ArrayList<>();
+    int presumedReplacedCount;
 
     Cluster(long id) {
       this.id = id;
@@ -1150,7 +814,8 @@ class RestartedWriterTest {
       wallMs += WRITE_INTERVAL_MS;
       long expiresAtMs = ttlMs == NO_TTL ? NO_TTL : wallMs + ttlMs;
       return stampWrite(
-          Version.ofValue(new Dot(WRITER, sequence, 0), wallMs, expiresAtMs, new byte[1]), context);
+          Version.ofValue(new Dot(WRITER, epoch, sequence, 0), wallMs, expiresAtMs, new byte[1]),
+          context);
     }
 
     KeyState stampWrite(Version unstamped, VersionVector context) {
@@ -1192,13 +857,17 @@ class RestartedWriterTest {
     }
 
     Backup createBackup() {
-      return new Backup(
-          new BackupSource(id, wallMs, false, offsetMs), CoverBounds.removeCopyTimes(state));
+      return new Backup(new BackupSource(id, wallMs, offsetMs), state);
     }
 
     void restoreBackup(Backup backup) {
+      offsetMs = Math.max(offsetMs, backup.source.getMinStampMs(backup.state, wallMs) - wallMs);
       var stateImport = new StateImport(backup.source, id, getTime(), GRACE_MS);
-      mergeRepair(new RestoreRule(stateImport, PinnedLosses.NONE).createDelta(backup.state, state));
+      var rule = new RestoreRule(stateImport, PinnedLosses.NONE);
+      rule.listPresumedReplacedValues(backup.state, state)
+          .forEach(it -> savedSequences.add(it.dot().sequence()));
+      presumedReplacedCount += rule.countPresumedReplacedValues(backup.state, state);
+      mergeRepair(rule.createDelta(backup.state, state));
     }
 
     VersionVector readContext() {

@@ -58,6 +58,11 @@ class RestoreModelTest {
   void restoreIntoItsOwnClusterChangesNoValue() {
     runSeeds(
         model -> {
+          // Only release 0.2.0 raises a writer floor, so its writes precede every restore.
+          for (int step = 0; step < STEP_COUNT && model.hasLegacyContexts; step++) {
+            model.advanceSource();
+          }
+          model.hasLegacyContexts = false;
           for (int step = 0; step < STEP_COUNT; step++) {
             model.advanceSource();
             model.source.restoreBackups(model.selectBackup(), model.selectBackup());
@@ -376,8 +381,8 @@ class RestoreModelTest {
               new BackupSource(
                   cluster.id,
                   wallMs,
-                  cluster.isFormat1,
-                  cluster.limits.equals(LIMITS) ? BackupSource.NO_OFFSET : cluster.offsetMs),
+                  cluster.limits.equals(LIMITS) ? BackupSource.NO_OFFSET : cluster.offsetMs,
+                  cluster.listBackupFlags()),
               cluster.state,
               Set.copyOf(cluster.replacedDots)));
     }
@@ -408,6 +413,10 @@ class RestoreModelTest {
     final class Cluster {
       final long id;
       long offsetMs;
+
+      /** The sum of the clock's jumps, which no measured age includes. */
+      long skippedMs;
+
       final Map<Dot, Version> receivedVersions = new HashMap<>();
       final Set<Dot> replacedDots = new HashSet<>();
       ClusterOrigin generatedOrigin = ClusterOrigin.LOCAL;
@@ -425,6 +434,13 @@ class RestoreModelTest {
       Cluster(long id, long offsetMs) {
         this.id = id;
         this.offsetMs = offsetMs;
+      }
+
+      Set<BackupSource.Flag> listBackupFlags() {
+        if (isFormat1) {
+          return Set.of(BackupSource.Flag.FORMAT_1_STATES, BackupSource.Flag.FORMAT_1_BACKUP);
+        }
+        return limits.equals(LIMITS) ? Set.of(BackupSource.Flag.FORMAT_1_BACKUP) : Set.of();
       }
 
       String getActorPrefix() {
@@ -449,6 +465,10 @@ class RestoreModelTest {
         return new WriteTime(stampMs, hasHorizon ? stampMs - HORIZON_LAG_MS : 0, wallMs);
       }
 
+      long getCollectionTimeMs() {
+        return getTime().horizonMs() - skippedMs;
+      }
+
       private VersionVector createContext(long watermarkMs, ReadTime time) {
         return hasLegacyContexts && generatedOrigin.isLocal()
             ? LegacyContexts.createContext(state, watermarkMs, time, limits)
@@ -464,7 +484,7 @@ class RestoreModelTest {
           state = state.retainVersions(it -> state.getBoundMs(it) >= time.horizonMs());
         }
         if (isFormat1 || random.nextBoolean()) {
-          state = state.collect(time.horizonMs());
+          state = state.collect(getCollectionTimeMs());
         }
         boolean isWriter = random.nextBoolean() || (hasFrequentRestarts && random.nextBoolean());
         int actorIndex = random.nextInt(hasFrequentRestarts ? 2 : 4);
@@ -494,7 +514,9 @@ class RestoreModelTest {
         VersionVector context =
             random.nextBoolean()
                 ? VersionVector.EMPTY
-                : createContext(makesFloors ? time.horizonMs() : 0, ReadTime.ofWallTime(wallMs));
+                : createContext(
+                    makesFloors ? Math.max(0, getCollectionTimeMs()) : 0,
+                    ReadTime.ofWallTime(wallMs));
         KeyState write =
             limits.equals(LIMITS)
                 ? KeyState.ofWrite(
@@ -545,7 +567,7 @@ class RestoreModelTest {
                 .filter(it -> it.isLive(wallMs) && !replacedDots.contains(getWriteId(it)))
                 .map(RestoreModelTest::getWriteId)
                 .toList();
-        List<Dot> actual = listLiveDots(state.dropPassedVersions(getTime().horizonMs()));
+        List<Dot> actual = listLiveDots(state.dropPassedVersions(getCollectionTimeMs()));
         if (allowsReplacedValues) {
           assertThat(expected).isSubsetOf(actual);
         } else {
@@ -576,6 +598,10 @@ class RestoreModelTest {
       }
 
       KeyState mergePart(KeyState current, Backup backup, KeyState part) {
+        long jumpMs =
+            Math.max(0, backup.source().getMinStampMs(part, wallMs) - getTime().stampMs());
+        offsetMs += jumpMs;
+        skippedMs += jumpMs;
         KeyState delta =
             new RestoreRule(
                     new StateImport(backup.source(), id, getTime(), GRACE_MS), PinnedLosses.NONE)

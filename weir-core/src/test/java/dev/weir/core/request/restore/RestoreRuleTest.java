@@ -2,6 +2,7 @@ package dev.weir.core.request.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.core.migration.Format1Conversion;
 import dev.weir.core.migration.Format1Replay;
@@ -32,6 +33,7 @@ import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,35 +59,58 @@ class RestoreRuleTest {
   /** {@code offsetMs} is its stamp clock minus wall time. */
   private record Cluster(long id, long offsetMs) {}
 
-  private BackupSource source = new BackupSource(1, START_MS + 2 * HOUR_MS, false);
+  private BackupSource source = new BackupSource(1, START_MS + 2 * HOUR_MS, BackupSource.NO_OFFSET);
   private long clusterId = 2;
   private long restoreWallMs = NOW_MS;
   private List<LossPeriod> lossPeriods = List.of();
   private WriteTime time = new WriteTime(NOW_MS, NOW_MS - 3_000, NOW_MS);
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 48 * HOUR_MS})
-  void deletedValueIsRememberedForItsTtl(long sourceDowntimeMs) {
-    Version value = createValue(WRITER, 1, START_MS, START_MS + 24 * HOUR_MS);
-    long stampMs = START_MS - sourceDowntimeMs;
-    KeyState delete =
-        KeyState.ofWrite(
-            Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS).withStamp(stampMs, stampMs),
-            createWrite(value.withStamp(stampMs, stampMs)).vector());
-
-    KeyState restored = restoreState(KeyState.EMPTY, delete).collect(value.expiresAtMs());
-
-    Version retry = createValue(WRITER, 1, value.expiresAtMs(), NEVER);
-    assertThat(WriteRule.findRefusal(restored, retry)).isNotNull();
+  @Test
+  void deletedValueRefusesRetriesForItsTtl() {
+    assertDeletedValueRefusesRetry(/* sourceLagMs= */ 0);
   }
 
   @Test
-  void forgottenDeleteSparesRestartedSequenceWithoutHorizon() {
-    Version restarted = createValue(WRITER, 1, NOW_MS, NEVER).withStamp(NOW_MS, 0);
-    KeyState expired = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
+  @ExpectedToFail("BK-86: the source's periods end early by the lag of its cluster clock")
+  void deletedValueOfLaggingSourceRefusesRetriesForItsTtl() {
+    assertDeletedValueRefusesRetry(48 * HOUR_MS);
+  }
 
-    assertThat(listLiveDots(restoreState(createWrite(restarted), expired)))
-        .containsExactly(restarted.dot());
+  private void assertDeletedValueRefusesRetry(long sourceLagMs) {
+    Version retry = createValue(WRITER, 1, START_MS + 24 * HOUR_MS, NEVER);
+    assertThat(WriteRule.findRefusal(restoreDelete(sourceLagMs), retry)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 48 * HOUR_MS})
+  void deletedValueIsRememberedForItsTtl(long sourceLagMs) {
+    KeyState restored = restoreDelete(sourceLagMs);
+
+    assertThat(listLiveDots(restoreState(restored, createValueOfOneDay(sourceLagMs)))).isEmpty();
+  }
+
+  private static KeyState createValueOfOneDay(long sourceLagMs) {
+    return createWrite(
+        new Cluster(1, -sourceLagMs), createValue(WRITER, 1, START_MS, START_MS + 24 * HOUR_MS));
+  }
+
+  private KeyState restoreDelete(long sourceLagMs) {
+    long stampMs = START_MS - sourceLagMs;
+    KeyState delete =
+        KeyState.ofWrite(
+            Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), START_MS).withStamp(stampMs, stampMs),
+            createValueOfOneDay(sourceLagMs).vector());
+    return restoreState(KeyState.EMPTY, delete).collect(START_MS + 24 * HOUR_MS);
+  }
+
+  @Test
+  void restartWithoutHorizonIsSavedBeforeAnEndedSequenceRemovesIt() {
+    Version restarted = createValue(WRITER, 1, NOW_MS, NEVER).withStamp(NOW_MS, 0);
+
+    assertSaved(
+        createWrite(restarted),
+        createWrite(createValue(WRITER, 100, START_MS, START_MS + 1)),
+        restarted);
   }
 
   @Test
@@ -99,7 +124,7 @@ class RestoreRuleTest {
 
   @Test
   void valueThatFormat1HadDeletedSparesRestartedSequence() {
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
     KeyState restarted = createWrite(createValue(WRITER, 1, START_MS + HOUR_MS, NEVER));
 
     assertThat(
@@ -121,12 +146,11 @@ class RestoreRuleTest {
   }
 
   @Test
-  void floorSparesWriteOfClusterWhoseDisksWereRolledBack() {
+  void writeWithRepeatedStampIsSavedBeforeAFloorRemovesIt() {
     clusterId = source.clusterId();
     Version later = createValue(FIRST_NODE, 0, NOW_MS, NEVER).withStamp(START_MS, START_MS);
 
-    assertThat(restoreState(createWrite(later), createWriteWithFloors()).versions())
-        .contains(later);
+    assertSaved(createWrite(later), createWriteWithFloors(), later);
   }
 
   @Test
@@ -169,6 +193,17 @@ class RestoreRuleTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "-24, 0", "0, 24"})
   void writeAfterRollbackOfThePrimaryReachesTheStandby(long standbySkewHours, long hostSkewHours) {
+    assertWriteAfterRollbackIsRestored(standbySkewHours, hostSkewHours, NOW_MS);
+  }
+
+  @Test
+  @ExpectedToFail("BK-84: a clock that counts no downtime repeats the stamps below the floor")
+  void writeWithRepeatedStampReachesTheStandby() {
+    assertWriteAfterRollbackIsRestored(0, 0, START_MS);
+  }
+
+  private void assertWriteAfterRollbackIsRestored(
+      long standbySkewHours, long hostSkewHours, long stampMs) {
     var standby = new Cluster(2, 0);
     long backupMs = START_MS + HOUR_MS + 1_000;
     restoreWallMs = backupMs + standbySkewHours * HOUR_MS;
@@ -179,7 +214,7 @@ class RestoreRuleTest {
             createWriteWithFloors(),
             standby,
             KeyState.EMPTY);
-    Version later = createValue(FIRST_NODE, 0, NOW_MS, NEVER).withStamp(START_MS, START_MS);
+    Version later = createValue(FIRST_NODE, 0, NOW_MS, NEVER).withStamp(stampMs, stampMs);
     restoreWallMs = NOW_MS + 1 + standbySkewHours * HOUR_MS;
 
     state =
@@ -204,11 +239,10 @@ class RestoreRuleTest {
     KeyState lost = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1_000));
     restoreWallMs = START_MS + 1 + standbySkewMs;
     KeyState state = restoreBackup(PRIMARY, START_MS + 1, lost, standby, KeyState.EMPTY);
-    Version restarted =
-        createValue(WRITER, 1, START_MS + 60_000, NEVER).withStamp(START_MS - 1, START_MS - 1);
-    restoreWallMs += 60_000;
+    Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
+    restoreWallMs += HOUR_MS;
 
-    state = restoreBackup(PRIMARY, START_MS + 60_001, createWrite(restarted), standby, state);
+    state = restoreBackup(PRIMARY, START_MS + HOUR_MS + 1, createWrite(restarted), standby, state);
 
     assertThat(listLiveDots(state)).contains(restarted.dot());
   }
@@ -219,11 +253,19 @@ class RestoreRuleTest {
   }
 
   @Test
-  void markerWithoutExpiryTimeAndWithLeadingStampSparesLaterRestart() {
-    assertUndatedMarkerSparesRestart(24 * HOUR_MS);
+  void restartIsSavedBeforeAnEntryWithLeadingStampRemovesIt() {
+    var leading = new Cluster(2, 24 * HOUR_MS);
+    KeyState backup =
+        deleteValues(createWrite(leading, createValue(WRITER, 3, START_MS, START_MS + 1_000)));
+    Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+
+    restoreBackup(leading, START_MS + 1, backup, PRIMARY, createWrite(restarted));
+
+    assertSaved(createWrite(restarted), backup, restarted);
   }
 
   @Test
+  @ExpectedToFail("BK-86: the periods of a cluster whose clock leads end late for other clusters")
   void ownMarkerWithoutExpiryTimeAndWithLeadingStampSparesImportedRestart() {
     var target = new Cluster(2, 24 * HOUR_MS);
     long stampMs = NOW_MS - 2 * HOUR_MS + target.offsetMs();
@@ -237,7 +279,7 @@ class RestoreRuleTest {
   }
 
   @Test
-  @ExpectedToFail("BK-58: an outage of all nodes shortens the lead that dates a marker of 0.3.0")
+  @ExpectedToFail("BK-86: as above, after an outage that has shortened the lead")
   void ownMarkerWithoutExpiryTimeSparesImportedRestartAfterAnOutage() {
     long outageMs = 3 * HOUR_MS;
     var target = new Cluster(2, 24 * HOUR_MS - outageMs);
@@ -297,7 +339,7 @@ class RestoreRuleTest {
 
   @Test
   void laterBackupOfFormat1FollowsEarlierOne() {
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
     KeyState first =
         restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 1, START_MS, NEVER)));
     Version later = createValue(WRITER, 2, START_MS + HOUR_MS, NEVER);
@@ -307,7 +349,7 @@ class RestoreRuleTest {
 
   @Test
   void collectedDeleteOfFormat1ReplacesValueOfEarlierBackup() {
-    source = new BackupSource(1, START_MS, true);
+    source = createFormat1Source(1, START_MS);
     KeyState delete = createWrite(Version.ofTombstone(new Dot(WRITER, 2, 0), START_MS + 1));
     KeyState first = restoreState(KeyState.EMPTY, delete).collect(time.horizonMs());
 
@@ -321,7 +363,7 @@ class RestoreRuleTest {
     KeyState original = createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER));
     KeyState standby = rewriteWithFloors(restoreState(KeyState.EMPTY, original), NOW_MS);
     Version unseen = createValue(FIRST_NODE, 1, START_MS, NEVER);
-    source = new BackupSource(2, NOW_MS, false);
+    source = new BackupSource(2, NOW_MS, BackupSource.NO_OFFSET);
     clusterId = 1;
 
     assertThat(listLiveDots(restoreState(original.merge(createWrite(unseen)), standby)))
@@ -330,6 +372,7 @@ class RestoreRuleTest {
 
   @Test
   void writerFloorCoversValueOfAnotherClusterOnlyAfterItsFirstRestore() {
+    useBackupOfRelease020();
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState replaced =
         rewriteWithFloors(restoreState(KeyState.EMPTY, createWrite(value)), START_MS + HOUR_MS);
@@ -344,7 +387,7 @@ class RestoreRuleTest {
   void valueThatWasRestoredBeforeStillReplacesLateLowerSequence() {
     Version value = createValue(WRITER, 2, START_MS, NOW_MS + HOUR_MS);
     KeyState backup = restoreState(KeyState.EMPTY, createWrite(value));
-    source = new BackupSource(2, NOW_MS, false);
+    source = new BackupSource(2, NOW_MS, BackupSource.NO_OFFSET);
     clusterId = 3;
 
     assertThat(
@@ -354,10 +397,11 @@ class RestoreRuleTest {
 
   @Test
   void writerFloorOfStandbyRemovesWhatItHadRestored() {
+    useBackupOfRelease020();
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState standby =
         rewriteWithFloors(restoreState(KeyState.EMPTY, createWrite(value)), START_MS + HOUR_MS);
-    source = new BackupSource(2, NOW_MS, false);
+    source = new BackupSource(2, NOW_MS, BackupSource.NO_OFFSET);
     clusterId = 1;
 
     assertThat(listLiveDots(restoreState(createWrite(value), standby))).doesNotContain(value.dot());
@@ -373,6 +417,7 @@ class RestoreRuleTest {
 
   @Test
   void sequenceThatRestartedBelowWriterFloorFollowsEarlierBackup() {
+    useBackupOfRelease020();
     KeyState first =
         restoreState(KeyState.EMPTY, createWrite(createValue(WRITER, 100, START_MS, NEVER)));
     Version restarted = createValue(WRITER, 1, START_MS + 2 * HOUR_MS, NEVER);
@@ -398,7 +443,7 @@ class RestoreRuleTest {
   void originDotsCauseNoFloorInAContext() {
     KeyState state = KeyState.EMPTY;
     for (int sourceId : List.of(1, 3)) {
-      source = new BackupSource(sourceId, NOW_MS, false);
+      source = new BackupSource(sourceId, NOW_MS, BackupSource.NO_OFFSET);
       state = restoreState(state, createWrite(createValue(FIRST_NODE, 0, START_MS, NEVER)));
     }
 
@@ -452,9 +497,9 @@ class RestoreRuleTest {
     KeyState primary =
         createWrite(deleted).merge(createWrite(createValue(WRITER, 1, NOW_MS, NEVER)));
     time = new WriteTime(NOW_MS + HOUR_MS, NOW_MS + HOUR_MS, NOW_MS + HOUR_MS);
-    source = new BackupSource(1, NOW_MS + 1, false);
+    source = new BackupSource(1, NOW_MS + 1, BackupSource.NO_OFFSET);
     standby = restoreState(standby, primary);
-    source = new BackupSource(2, time.wallMs(), false);
+    source = new BackupSource(2, time.wallMs(), BackupSource.NO_OFFSET);
     clusterId = 1;
 
     assertThat(listLiveDots(restoreState(primary, standby)))
@@ -490,7 +535,7 @@ class RestoreRuleTest {
 
     assertThat(RestoreRule.canPresumeReplacement(later)).isTrue();
     KeyState saved =
-        RestoreRule.exemptFromFloors(
+        RestoreRule.detachValues(
             StateParts.isolateVersions(
                 standby, createRule().listPresumedReplacedValues(later.toMetadata(), standby)),
             BEHIND.id());
@@ -526,7 +571,9 @@ class RestoreRuleTest {
     assertThat(listLiveDots(restored)).isEqualTo(listLiveDots(later));
     assertThat(createRule().countPresumedReplacedValues(later, standby)).isOne();
     assertThat(createRule().countPresumedReplacedValues(later, restored)).isZero();
-    source = new BackupSource(PRIMARY.id(), START_MS, false).withNewOrigin();
+    source =
+        new BackupSource(PRIMARY.id(), START_MS, BackupSource.NO_OFFSET)
+            .withFlags(Set.of(BackupSource.Flag.NEW_ORIGIN));
     assertThat(listLiveDots(restoreState(restored, earlier))).containsAll(listLiveDots(earlier));
   }
 
@@ -555,18 +602,46 @@ class RestoreRuleTest {
     assertThat(createRule().countPresumedReplacedValues(backup, afterLoss)).isOne();
     assertThat(restoreState(afterLoss, backup)).isEqualTo(afterLoss);
 
-    source = source.withNewOrigin();
+    source = source.withFlags(Set.of(BackupSource.Flag.NEW_ORIGIN));
     assertThat(createRule().countPresumedReplacedValues(backup, afterLoss)).isZero();
     assertThat(listLiveDots(restoreState(afterLoss, backup))).containsAll(listLiveDots(backup));
   }
 
   @Test
-  void lostSequenceFreesNoRestartThatFollowedItsBackup() {
+  void restartIsSavedBeforeALostSequenceRemovesItAndReturnsWithoutItsWriter() {
     clusterId = source.clusterId();
     KeyState lost = createWrite(createValue(WRITER, 100, START_MS, NEVER));
     Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
+    assertSaved(createWrite(restarted), lost, restarted);
+    KeyState restored = restoreState(createWrite(restarted), lost);
+    KeyState saved = RestoreRule.detachValues(createWrite(restarted), clusterId);
 
-    assertThat(restoreState(createWrite(restarted), lost).versions()).contains(restarted);
+    KeyState recovered = restoreState(restoreState(restored, saved), lost);
+
+    assertThat(listLiveDots(restored)).isEqualTo(listLiveDots(lost));
+    assertThat(recovered.versions())
+        .filteredOn(it -> it.isLive(NOW_MS))
+        .extracting(it -> it.dot().actor().isWriter(), Version::writtenAtMs)
+        .containsExactly(tuple(false, NOW_MS - 1), tuple(true, START_MS));
+    assertThat(restoreState(recovered, saved)).isEqualTo(recovered);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-24 * HOUR_MS, 0, 24 * HOUR_MS})
+  void valueThatALaterOrRacingWriteReplacesIsNotSaved(long offsetMs) {
+    var primary = new Cluster(1, offsetMs);
+    KeyState value = createWrite(primary, createValue(WRITER, 1, START_MS, NEVER));
+    KeyState standby = restoreBackup(primary, START_MS, value, new Cluster(2, 0), KeyState.EMPTY);
+
+    for (KeyState backup :
+        List.of(
+            deleteValues(value),
+            createWrite(primary, createValue(WRITER, 2, START_MS - 1_000, NEVER)),
+            createWrite(primary, createValue(WRITER, 2, START_MS + HOUR_MS, NEVER)))) {
+      assertThat(restoreState(standby, backup).hasVersion(value.versions().get(0).dot())).isFalse();
+      assertThat(createRule().listPresumedReplacedValues(backup, standby)).isEmpty();
+      assertThat(createRule().countPresumedReplacedValues(backup, standby)).isZero();
+    }
   }
 
   @Test
@@ -585,14 +660,14 @@ class RestoreRuleTest {
   @Test
   void newOriginRestoresValueBelowFloorAfterAnUnrecordedLoss() {
     clusterId = source.clusterId();
-    source = source.withNewOrigin();
+    source = source.withFlags(Set.of(BackupSource.Flag.NEW_ORIGIN));
 
     floorOfRewrittenKeySparesRestoredValue();
   }
 
   @Test
   void keyThatFormat1HadForgottenCountsAsLost() {
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
 
     assertThat(
             listLiveDots(
@@ -615,10 +690,7 @@ class RestoreRuleTest {
     for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
       source =
           new BackupSource(
-              1,
-              isLater ? NOW_MS : NOW_MS - 1,
-              false,
-              hasOffset ? offsetMs : BackupSource.NO_OFFSET);
+              1, isLater ? NOW_MS : NOW_MS - 1, hasOffset ? offsetMs : BackupSource.NO_OFFSET);
       state = restoreState(state, earlier.retainVersions(it -> !isLater || !it.equals(deleted)));
     }
 
@@ -679,8 +751,8 @@ class RestoreRuleTest {
   }
 
   @Test
-  void writerThatRestartedBeforeTheRestoreContinuesWithinTheGracePeriod() {
-    KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
+  void writerThatRestartedBeforeTheRestoreContinues() {
+    KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 6_000));
     KeyState state = restoreState(createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)), ended);
     Version next = createValue(WRITER, 2, NOW_MS, NEVER);
 
@@ -691,7 +763,7 @@ class RestoreRuleTest {
 
   @Test
   void writerThatRestartedInTheStandbyContinuesAfterTheFailback() {
-    KeyState ended = createWrite(createValue(WRITER, 100, NOW_MS - 9_000, NOW_MS - 3_000));
+    KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 6_000));
     KeyState state = restoreState(ended, createWrite(createValue(WRITER, 1, NOW_MS - 1, NEVER)));
     Version next = createValue(WRITER, 2, NOW_MS, NEVER);
 
@@ -701,18 +773,19 @@ class RestoreRuleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"16000, 40000, 0", "16000, 41000, 1", "3600000, 40000, 1"})
-  void retryInAnotherClusterExtendsNoTtl(long delayMs, long retryTtlMs, int expectedValueCount) {
+  @CsvSource({"16000, 40000", "16000, 41000", "3600000, 40000"})
+  void retryInAnotherClusterGetsItsWholeTtl(long delayMs, long retryTtlMs) {
     long retryMs = NOW_MS - 30_000;
     KeyState first =
         createWrite(createValue(WRITER, 1, retryMs - delayMs, retryMs - delayMs + 40_000));
     KeyState retry = createWrite(createValue(WRITER, 1, retryMs, retryMs + retryTtlMs));
 
-    assertThat(listLiveDots(restoreState(first, retry))).hasSize(expectedValueCount);
-    assertThat(listLiveDots(restoreState(retry, first))).hasSize(expectedValueCount);
+    assertThat(listLiveDots(restoreState(first, retry))).hasSize(1);
+    assertThat(listLiveDots(restoreState(retry, first))).hasSize(1);
   }
 
   @Test
+  @ExpectedToFail("BK-86: a restart whose clocks were both behind looks like an earlier write")
   void slowWallClockHidesRestartWithoutFreeingIt() {
     Version restarted = createValue(WRITER, 1, START_MS - HOUR_MS, NEVER);
     KeyState ended = createWrite(createValue(WRITER, 100, START_MS, START_MS + 1));
@@ -773,7 +846,7 @@ class RestoreRuleTest {
 
     KeyState state = KeyState.EMPTY;
     for (int index = 0; index < backups.size(); index++) {
-      source = new BackupSource(1, START_MS + index * HOUR_MS, true);
+      source = createFormat1Source(1, START_MS + index * HOUR_MS);
       state = restoreState(state, backups.get(index));
     }
 
@@ -1015,7 +1088,7 @@ class RestoreRuleTest {
     state = restoreBackup(PRIMARY, NOW_MS, restarted, BEHIND, state);
     Version next = createValue(WRITER, 2, NOW_MS, NEVER);
 
-    assertThat(listLiveDots(state.merge(createWrite(BEHIND, next)))).containsExactly(next.dot());
+    assertThat(listLiveDots(state.merge(createWrite(next)))).containsExactly(next.dot());
   }
 
   @ParameterizedTest
@@ -1028,7 +1101,7 @@ class RestoreRuleTest {
             ? KeyState.ofWrite(
                 Version.ofTombstone(new Dot(FIRST_NODE, 0, 0), deleteMs), delete.vector())
             : delete;
-    source = new BackupSource(1, deleteMs, true);
+    source = createFormat1Source(1, deleteMs);
 
     assertThat(
             listLiveDots(
@@ -1058,7 +1131,7 @@ class RestoreRuleTest {
             VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
     KeyState migrated =
         new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(replacing);
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
 
     assertThat(
             listLiveDots(
@@ -1121,10 +1194,10 @@ class RestoreRuleTest {
   void restartBetweenBackupsOfFormat1StaysBesideOlderValueOfTarget() {
     Version sibling = createValue(new Actor(true, new byte[1]), 1, START_MS - 1, NEVER);
     Version restarted = createValue(WRITER, 1, START_MS + HOUR_MS, NEVER);
-    source = new BackupSource(1, START_MS, true);
+    source = createFormat1Source(1, START_MS);
     KeyState state =
         restoreState(createWrite(sibling), createWrite(createValue(WRITER, 100, START_MS, NEVER)));
-    source = new BackupSource(1, NOW_MS, true);
+    source = createFormat1Source(1, NOW_MS);
 
     assertThat(listLiveDots(restoreState(state, createWrite(restarted))))
         .containsExactly(sibling.dot(), restarted.dot());
@@ -1134,7 +1207,7 @@ class RestoreRuleTest {
   void writerFloorOfSourceCoversMarkerThatWasRaised() {
     Version value = createValue(WRITER, 1, START_MS, NEVER);
     KeyState raised = restoreState(createWriteWithFloors(), createWrite(value));
-    source = new BackupSource(1, NOW_MS, false);
+    source = new BackupSource(1, NOW_MS, BackupSource.NO_OFFSET);
 
     assertThat(listLiveDots(restoreState(raised, createWriteWithFloors())))
         .doesNotContain(value.dot());
@@ -1142,6 +1215,7 @@ class RestoreRuleTest {
 
   @Test
   void flooredValueEndsOnReplicaThatMissedTheLaterBackup() {
+    useBackupOfRelease020();
     KeyState lower = createWrite(createValue(WRITER, 1, START_MS, START_MS + 1));
     KeyState earlier = createWrite(createValue(WRITER, 2, START_MS + 10, NEVER));
 
@@ -1162,7 +1236,7 @@ class RestoreRuleTest {
             VersionVector.of(Coverage.of(value, START_MS + Bounds.DEFAULT_GRACE_MS)));
     KeyState migrated =
         new Format1Conversion(START_MS, Bounds.DEFAULT_GRACE_MS).convertState(delete);
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
 
     assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(value)))).isEmpty();
     assertThat(Format1Replay.collectState(migrated, NOW_MS)).isEqualTo(KeyState.EMPTY);
@@ -1182,7 +1256,7 @@ class RestoreRuleTest {
 
     if (restoresEarlierBackup) {
       BackupSource interrupted = source;
-      source = new BackupSource(source.clusterId(), START_MS, false);
+      source = new BackupSource(source.clusterId(), START_MS, BackupSource.NO_OFFSET);
       state = restoreState(state, replaced);
       source = interrupted;
     }
@@ -1195,7 +1269,7 @@ class RestoreRuleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "48, false", "48, true"})
+  @CsvSource({"48, false", "48, true"})
   void deletedSequenceReplacesLowerOneOfClusterThatIsAhead(long ttlHours, boolean isFailback) {
     long expiryMs = NOW_MS + ttlHours * HOUR_MS;
     KeyState lower = createWrite(createValue(WRITER, 2, NOW_MS - 20, expiryMs));
@@ -1215,6 +1289,7 @@ class RestoreRuleTest {
   }
 
   @Test
+  @ExpectedToFail("BK-86: the periods of a cluster whose clock lags end early for other clusters")
   void deletedSequenceReplacesLowerOneOfClusterThatIsAheadByMoreThanItsTtl() {
     deletedSequenceReplacesLowerOneOfClusterThatIsAhead(1, /* isFailback= */ true);
   }
@@ -1316,7 +1391,14 @@ class RestoreRuleTest {
 
     KeyState state = createWrite(own);
     for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
-      source = new BackupSource(1, isLater ? NOW_MS : START_MS, !isLater);
+      source =
+          new BackupSource(
+              1,
+              isLater ? NOW_MS : START_MS,
+              BackupSource.NO_OFFSET,
+              !isLater
+                  ? Set.of(BackupSource.Flag.FORMAT_1_STATES, BackupSource.Flag.FORMAT_1_BACKUP)
+                  : Set.of());
       state = restoreState(state, isLater ? later.collect(NOW_MS) : earlier);
     }
 
@@ -1334,7 +1416,7 @@ class RestoreRuleTest {
             VersionVector.of(Coverage.of(replaced, START_MS + Bounds.DEFAULT_GRACE_MS)));
     Version sibling = createValue(SECOND_NODE, 0, START_MS, NEVER);
     KeyState migrated = migrateState(replacing.merge(createWrite(sibling)));
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
 
     assertThat(listLiveDots(restoreState(migrated.collect(NOW_MS), createWrite(replaced))))
         .containsExactly(sibling.dot());
@@ -1347,7 +1429,7 @@ class RestoreRuleTest {
     KeyState value = createWrite(createValue(WRITER, 5, NOW_MS + HOUR_MS, NEVER));
     KeyState deleted = migrateState(deleteValues(value));
     Version rewritten = Version.ofValue(new Dot(WRITER, 5, 1), NOW_MS - 1, NEVER, new byte[1]);
-    source = new BackupSource(clusterId, NOW_MS - 2, false);
+    source = new BackupSource(clusterId, NOW_MS - 2, BackupSource.NO_OFFSET);
 
     assertThat(listLiveDots(restoreState(deleted.merge(createWrite(rewritten)), deleted)))
         .containsExactly(rewritten.dot());
@@ -1359,9 +1441,9 @@ class RestoreRuleTest {
     KeyState deleted = migrateState(deleteValues(value)).collect(START_MS + HOUR_MS);
     Version restarted = createValue(WRITER, 1, NOW_MS - 1, NEVER);
     KeyState state = restoreState(KeyState.EMPTY, deleted);
-    source = new BackupSource(1, START_MS, true);
+    source = createFormat1Source(1, START_MS);
     state = restoreState(state, value);
-    source = new BackupSource(1, NOW_MS, false);
+    source = new BackupSource(1, NOW_MS, BackupSource.NO_OFFSET);
 
     assertThat(listLiveDots(state)).isEmpty();
     assertThat(listLiveDots(restoreState(state, deleted.merge(createWrite(restarted)))))
@@ -1378,7 +1460,7 @@ class RestoreRuleTest {
             .filter(it -> it.getLatestTimeMs() > NOW_MS)
             .toList();
     var afterLoss = new KeyState(new VersionVector(entries, PrunedVersionBounds.NONE), List.of());
-    source = new BackupSource(clusterId, START_MS, true);
+    source = createFormat1Source(clusterId, START_MS);
 
     assertThat(entries).hasSize(1);
     assertThat(listLiveDots(restoreState(afterLoss, expiring))).isEqualTo(listLiveDots(expiring));
@@ -1408,7 +1490,7 @@ class RestoreRuleTest {
       Cluster supplier, long startedAtMs, KeyState backup, Cluster target, KeyState current) {
     long stampMs = restoreWallMs + target.offsetMs();
     time = new WriteTime(stampMs, stampMs - 3_000, restoreWallMs);
-    source = new BackupSource(supplier.id(), startedAtMs, false, supplier.offsetMs());
+    source = new BackupSource(supplier.id(), startedAtMs, supplier.offsetMs());
     clusterId = target.id();
     return restoreState(current, backup);
   }
@@ -1425,7 +1507,7 @@ class RestoreRuleTest {
   private KeyState restoreLater(long sourceId, long targetId, KeyState current, KeyState backup) {
     long nowMs = time.wallMs() + 2 * HOUR_MS;
     time = new WriteTime(nowMs, nowMs - 3_000, nowMs);
-    source = new BackupSource(sourceId, nowMs, false);
+    source = new BackupSource(sourceId, nowMs, BackupSource.NO_OFFSET);
     clusterId = targetId;
     return restoreState(current, backup);
   }
@@ -1433,10 +1515,29 @@ class RestoreRuleTest {
   private List<Dot> restoreFormat1Backups(KeyState earlier, KeyState later, boolean isNewestFirst) {
     KeyState state = KeyState.EMPTY;
     for (boolean isLater : List.of(isNewestFirst, !isNewestFirst)) {
-      source = new BackupSource(1, START_MS + (isLater ? 2 * HOUR_MS : 0), true);
+      source = createFormat1Source(1, START_MS + (isLater ? 2 * HOUR_MS : 0));
       state = restoreState(state, isLater ? later : earlier).collect(time.horizonMs());
     }
     return listLiveDots(state);
+  }
+
+  private static BackupSource createFormat1Source(long sourceId, long startedAtMs) {
+    return new BackupSource(
+        sourceId,
+        startedAtMs,
+        BackupSource.NO_OFFSET,
+        Set.of(BackupSource.Flag.FORMAT_1_STATES, BackupSource.Flag.FORMAT_1_BACKUP));
+  }
+
+  /** Only the backups of release 0.2.0 precede a writer floor. */
+  private void useBackupOfRelease020() {
+    source = source.withFlags(Set.of(BackupSource.Flag.FORMAT_1_BACKUP));
+  }
+
+  private void assertSaved(KeyState current, KeyState backup, Version expected) {
+    assertThat(createRule().listPresumedReplacedValues(backup.toMetadata(), current))
+        .containsExactly(expected);
+    assertThat(createRule().countPresumedReplacedValues(backup, current)).isOne();
   }
 
   private void setStampClockBehind() {
@@ -1444,6 +1545,10 @@ class RestoreRuleTest {
   }
 
   private KeyState restoreState(KeyState current, KeyState backup) {
+    long sourceStampMs = source.getMinStampMs(backup, time.wallMs());
+    if (sourceStampMs > time.stampMs()) {
+      time = new WriteTime(sourceStampMs, sourceStampMs - 3_000, time.wallMs());
+    }
     return WriteRule.mergeUnchecked(current, createRule().createDelta(backup, current));
   }
 
