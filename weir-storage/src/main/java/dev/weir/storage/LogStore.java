@@ -71,7 +71,6 @@ import dev.weir.storage.write.KeyRemover;
 import dev.weir.storage.write.OperationRunner;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -196,9 +195,9 @@ public final class LogStore implements Store, AutoCloseable {
         new RunShipping(
             resources,
             runner,
-            reader,
             new RunImporter(resources, index, log, diskSpace, writer, checkpointer, runner),
-            index);
+            index,
+            checkpointer::getExpiryTime);
     ticker =
         new StoreTicker(
             resources,
@@ -355,11 +354,6 @@ public final class LogStore implements Store, AutoCloseable {
   public void prepareFill(int partitionIndex, long keyCount, long watermarkMs) {
     resources.filters.setExpectedKeyCount(partitionIndex, keyCount);
     index.getOrCreateSummary(partitionIndex).stopListingBefore(watermarkMs);
-  }
-
-  @Override
-  public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
-    return index.findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, entries));
   }
 
   @Override

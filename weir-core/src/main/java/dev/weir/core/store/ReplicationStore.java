@@ -8,7 +8,6 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.PartRequest;
 import dev.weir.core.version.StateParts;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -108,9 +107,6 @@ public interface ReplicationStore extends DataStore {
    * watermark to {@code watermarkMs}. It changes the cost of operations, and none of their results.
    */
   default void prepareFill(int partitionIndex, long keyCount, long watermarkMs) {}
-
-  /** Returns the indexes of those {@code entries} whose keys are absent, as far as memory shows. */
-  BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries);
 
   /**
    * Lists, in {@link Key} order, up to {@code limit} keys whose unsigned order hash is from {@code

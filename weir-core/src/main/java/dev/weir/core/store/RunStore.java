@@ -1,14 +1,15 @@
 package dev.weir.core.store;
 
-import java.util.BitSet;
+import dev.weir.core.version.KeyState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a {@link Store} that moves history between nodes in compressed blocks
- * (journal/run-shipping.md).
+ * The part of a {@link Store} that moves keys between nodes in compressed pages
+ * (journal/replication-stream.md).
  *
  * <p>A <em>run</em> is an immutable set of entries. An entry is <em>live</em> until its key changes
  * or moves to another run, and never again. A process uses a run id once.
@@ -16,24 +17,42 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership and failures: as for {@link Store}.
  */
 public interface RunStore {
-  /** What an entry adds to a page beside its key and its value. */
-  int ENTRY_COST_BYTES = 64;
+  /**
+   * What {@link #importPage} has done.
+   *
+   * @param oldestStampMs the least stamp of the imported entries, or {@link Long#MAX_VALUE}
+   * @param remaining the entries that the caller must compare and merge. Each has all or none of
+   *     its values.
+   */
+  record ImportResult(int importedCount, long oldestStampMs, List<KeyEntry> remaining) {}
 
   List<RunSummary> listRuns(int partitionIndex);
 
   /**
    * Reads about {@code maxBytes} of a run, or one block. Its pages together have each entry that is
-   * live throughout once. It fails if the run no longer exists.
+   * live throughout, and that {@code filter} accepts, once. It fails if the run no longer exists.
+   *
+   * @param filter runs on any thread
    */
   CompletableFuture<RunPage> readPage(
-      int partitionIndex, long runId, byte @Nullable [] cursor, long maxBytes);
+      int partitionIndex,
+      long runId,
+      byte @Nullable [] cursor,
+      long maxBytes,
+      boolean includesValues,
+      Predicate<KeyEntry> filter);
+
+  /** Returns a page of any {@code entries}, with the values of those that are loaded. */
+  CompletableFuture<RunPage> packPage(List<KeyEntry> entries);
 
   /**
-   * Stores some or all of those selected entries of another store's page whose keys are absent.
+   * Stores some of those entries of another store's page whose keys are absent, and completes once
+   * they are durable. The result also omits some entries whose states this store has.
    *
-   * @return the indexes of the stored entries, once they are durable
+   * @param mayImport runs on any thread
    */
-  CompletableFuture<BitSet> importPage(int partitionIndex, RunPage page, BitSet selectedIndexes);
+  CompletableFuture<ImportResult> importPage(
+      int partitionIndex, RunPage page, Predicate<KeyState> mayImport);
 
   /**
    * Forgets the keys of a run's live entries, or none of them. A crash may undo this.

@@ -14,7 +14,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
 import dev.weir.core.version.Version;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -23,137 +23,231 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs of a {@link MemoryStore}. A listing first puts the keys with one value and a TTL into
- * runs, and a read may retire one as a merge does. They are not durable, so a later process uses
- * the same ids for other keys.
+ * The runs and pages of a {@link MemoryStore}. A listing first flushes keys to runs. With {@link
+ * SimulatedDisk.Anomaly#RUN_FAULT}, they use all the freedom that the interface leaves. Runs are
+ * not durable, so a later process uses the same ids for other keys.
  */
 final class MemoryRuns implements RunStore {
   private static final int MAX_RUN_ENTRY_COUNT = 300;
   private static final int MAX_PAGE_ENTRY_COUNT = 128;
   private static final int MAX_VALUE_BYTES = 32 << 10;
-  private static final Codec<List<KeyState>> VALUES_CODEC = Codec.listOf(KeyStateCodec.WITH_VALUES);
 
-  private record MemoryRun(int partitionIndex, NavigableMap<Key, KeyState> states) {}
+  private static final Codec<List<KeyEntry>> PAGE_CODEC =
+      Codec.listOf(
+          Codec.of(
+              (entry, output) -> {
+                Key.CODEC.encode(entry.key(), output);
+                KeyStateCodec.WITH_LOADED_VALUES.encode(entry.state(), output);
+              },
+              input ->
+                  new KeyEntry(
+                      Key.CODEC.decode(input), KeyStateCodec.WITH_LOADED_VALUES.decode(input))));
+
+  private record MemoryRun(long id, NavigableMap<Key, KeyState> states) {}
+
+  private static final class PartitionRuns {
+    final NavigableMap<Long, MemoryRun> runsById = new TreeMap<>();
+    final Map<Key, MemoryRun> runsByKey = new HashMap<>();
+
+    void retireRun(MemoryRun run) {
+      runsById.remove(run.id());
+      run.states().keySet().forEach(key -> runsByKey.remove(key, run));
+    }
+  }
 
   private final MemoryStore store;
+  private final SimulatedDisk disk;
   private final RandomGenerator random;
-  private final NavigableMap<Long, MemoryRun> runsById = new TreeMap<>();
+  private final Map<Integer, PartitionRuns> partitions = new HashMap<>();
   private long lastRunId;
 
-  MemoryRuns(MemoryStore store, RandomGenerator random) {
+  MemoryRuns(MemoryStore store, SimulatedDisk disk, RandomGenerator random) {
     this.store = store;
+    this.disk = disk;
     this.random = random;
   }
 
+  private PartitionRuns getPartition(int partitionIndex) {
+    return partitions.computeIfAbsent(partitionIndex, unused -> new PartitionRuns());
+  }
+
+  private boolean drawFault() {
+    return disk.drawAnomaly(SimulatedDisk.Anomaly.RUN_FAULT);
+  }
+
+  /** Returns the run with the key's live entry, if there is one. */
   @SuppressWarnings("ReferenceEquality") // Each change of a key stores another object.
-  boolean hasLiveEntry(Set<Long> runIds, Key key, KeyState current) {
-    return !runIds.isEmpty()
-        && runIds.stream()
-            .map(runsById::get)
-            .anyMatch(run -> run != null && run.states().get(key) == current);
+  private @Nullable MemoryRun findRun(int partitionIndex, Key key) {
+    MemoryRun run = getPartition(partitionIndex).runsByKey.get(key);
+    return run != null && run.states().get(key) == store.getState(partitionIndex, key) ? run : null;
+  }
+
+  boolean hasLiveEntry(int partitionIndex, Set<Long> runIds, Key key) {
+    MemoryRun run = runIds.isEmpty() ? null : findRun(partitionIndex, key);
+    return run != null && runIds.contains(run.id());
+  }
+
+  private List<Key> listLiveKeys(int partitionIndex, MemoryRun run) {
+    return run.states().keySet().stream()
+        .filter(key -> hasLiveEntry(partitionIndex, Set.of(run.id()), key))
+        .toList();
   }
 
   @Override
   public List<RunSummary> listRuns(int partitionIndex) {
     flushRuns(partitionIndex);
+    PartitionRuns partition = getPartition(partitionIndex);
     var summaries = new ArrayList<RunSummary>();
-    runsById.forEach(
-        (id, run) -> {
-          if (run.partitionIndex() == partitionIndex) {
-            LongSummaryStatistics stamps =
-                run.states().values().stream()
-                    .mapToLong(state -> state.versions().get(0).timestampMs())
-                    .summaryStatistics();
-            summaries.add(
-                new RunSummary(
-                    id,
-                    stamps.getMin(),
-                    stamps.getMax(),
-                    run.states().size(),
-                    run.states().values().stream().mapToLong(KeyState::getCostBytes).sum()));
-          }
-        });
+    for (MemoryRun run : List.copyOf(partition.runsById.values())) {
+      int liveCount = listLiveKeys(partitionIndex, run).size();
+      if (liveCount == 0) {
+        partition.retireRun(run);
+        continue;
+      }
+      LongSummaryStatistics stamps =
+          run.states().values().stream()
+              .mapToLong(state -> state.versions().get(0).timestampMs())
+              .summaryStatistics();
+      long costBytes = run.states().values().stream().mapToLong(MemoryRuns::computeCostBytes).sum();
+      summaries.add(
+          new RunSummary(run.id(), stamps.getMin(), stamps.getMax(), liveCount, costBytes));
+    }
     return summaries;
+  }
+
+  private static long computeCostBytes(KeyState state) {
+    return RunPage.ENTRY_COST_BYTES + (state.isLoaded() ? state.getCostBytes() : 0);
   }
 
   private void flushRuns(int partitionIndex) {
     List<Map.Entry<Key, KeyState>> entries =
         store.getStates(partitionIndex).entrySet().stream()
-            .filter(entry -> isEligible(entry.getValue()))
-            .filter(entry -> !hasLiveEntry(runsById.keySet(), entry.getKey(), entry.getValue()))
+            .filter(
+                entry ->
+                    isEligible(entry.getValue()) && findRun(partitionIndex, entry.getKey()) == null)
             .toList();
+    if (drawFault()) {
+      return;
+    }
+    PartitionRuns partition = getPartition(partitionIndex);
     for (List<Map.Entry<Key, KeyState>> part : Futures.splitList(entries, MAX_RUN_ENTRY_COUNT)) {
-      var run = new MemoryRun(partitionIndex, new TreeMap<>());
+      var run = new MemoryRun(++lastRunId, new TreeMap<>());
       part.forEach(entry -> run.states().put(entry.getKey(), entry.getValue()));
-      runsById.put(++lastRunId, run);
+      part.forEach(entry -> partition.runsByKey.put(entry.getKey(), run));
+      partition.runsById.put(run.id(), run);
     }
   }
 
-  private static boolean isEligible(KeyState state) {
-    return state.isCollectedWhole()
+  /** With faults, a key needs no TTL, so that every workload has runs. */
+  private boolean isEligible(KeyState state) {
+    return state.versions().size() == 1
+        && (state.isCollectedWhole() || disk.hasAnomaly(SimulatedDisk.Anomaly.RUN_FAULT))
         && state.versions().get(0).kind() == Version.Kind.VALUE
-        && state.getValueBytes() <= MAX_VALUE_BYTES;
+        && state.getCostBytes() <= MAX_VALUE_BYTES;
   }
 
   @Override
   public CompletableFuture<RunPage> readPage(
-      int partitionIndex, long runId, byte @Nullable [] cursor, long maxBytes) {
-    if (random.nextInt(16) == 0) {
-      runsById.remove(random.nextLong(lastRunId + 1));
+      int partitionIndex,
+      long runId,
+      byte @Nullable [] cursor,
+      long maxBytes,
+      boolean includesValues,
+      Predicate<KeyEntry> filter) {
+    PartitionRuns partition = getPartition(partitionIndex);
+    if (drawFault() && !partition.runsById.isEmpty()) {
+      partition.retireRun(
+          List.copyOf(partition.runsById.values()).get(random.nextInt(partition.runsById.size())));
     }
-    MemoryRun run = runsById.get(runId);
-    if (run == null || run.partitionIndex() != partitionIndex) {
-      return CompletableFuture.failedFuture(new StoreException("no runId=" + runId));
+    MemoryRun run = partition.runsById.get(runId);
+    if (run == null
+        || disk.badSector.unreadableKeys().stream().anyMatch(run.states()::containsKey)) {
+      return CompletableFuture.failedFuture(new StoreException("cannot read runId=" + runId));
     }
-    var keys = new ArrayList<Key>();
+    int maxCount = drawFault() ? 1 : MAX_PAGE_ENTRY_COUNT;
+    boolean hasValues = includesValues && !drawFault();
+    var entries = new ArrayList<KeyEntry>();
     long pageBytes = 0;
-    for (Key key :
-        (cursor == null ? run.states() : run.states().tailMap(new Key(cursor), false)).keySet()) {
-      KeyState state = store.getState(partitionIndex, key);
-      if (keys.size() < MAX_PAGE_ENTRY_COUNT
-          && pageBytes <= maxBytes
-          && hasLiveEntry(Set.of(runId), key, state)) {
-        keys.add(key);
-        pageBytes += state.getCostBytes();
+    byte[] nextCursor = null;
+    for (Key key : listLiveKeys(partitionIndex, run)) {
+      KeyState state =
+          store.dropExpiredValues(partitionIndex, key, store.getState(partitionIndex, key));
+      var entry =
+          new KeyEntry(
+              key,
+              hasValues && !disk.badSector.unreadableValueKeys().contains(key)
+                  ? state
+                  : state.toMetadata());
+      if ((cursor != null && key.compareTo(new Key(cursor)) < 0) || !filter.test(entry)) {
+        continue;
       }
+      pageBytes += computeCostBytes(entry.state());
+      if (entries.size() == maxCount || (pageBytes > maxBytes && !entries.isEmpty())) {
+        nextCursor = key.getBytes();
+        break;
+      }
+      entries.add(entry);
     }
-    List<KeyState> states =
-        keys.stream()
-            .map(
-                key ->
-                    store.dropExpiredValues(
-                        partitionIndex, key, store.getState(partitionIndex, key)))
-            .toList();
-    return store.readKeys(
-        () ->
-            new RunPage(
-                KeyEntry.listEntries(keys, states.stream().map(KeyState::toMetadata).toList()),
-                VALUES_CODEC.toBytes(states),
-                keys.isEmpty() ? null : keys.get(keys.size() - 1).getBytes()));
+    RunPage page = encodePage(entries).withNextCursor(nextCursor);
+    return store.readKeys(() -> page);
+  }
+
+  private static RunPage encodePage(List<KeyEntry> entries) {
+    long valueBytes =
+        entries.stream()
+            .mapToLong(entry -> entry.state().getValueBytes(version -> version.value() != null))
+            .sum();
+    return new RunPage(PAGE_CODEC.toBytes(entries), entries.size(), valueBytes, null);
   }
 
   @Override
-  public CompletableFuture<BitSet> importPage(
-      int partitionIndex, RunPage page, BitSet selectedIndexes) {
-    BitSet indexes = store.findAbsentKeys(partitionIndex, page.entries());
-    indexes.and(selectedIndexes);
-    if (indexes.isEmpty()) {
-      return CompletableFuture.completedFuture(indexes);
+  public CompletableFuture<RunPage> packPage(List<KeyEntry> entries) {
+    return CompletableFuture.completedFuture(encodePage(entries));
+  }
+
+  @Override
+  public CompletableFuture<ImportResult> importPage(
+      int partitionIndex, RunPage page, Predicate<KeyState> mayImport) {
+    var imported = new ArrayList<KeyEntry>();
+    var remaining = new ArrayList<KeyEntry>();
+    for (KeyEntry entry : PAGE_CODEC.fromBytes(page.content())) {
+      KeyState local = store.getState(partitionIndex, entry.key());
+      if (local.isEmpty()
+          && entry.state().isLoaded()
+          && isEligible(entry.state())
+          && mayImport.test(entry.state())
+          && !drawFault()) {
+        imported.add(entry);
+      } else if (findRun(partitionIndex, entry.key()) == null || !local.equals(entry.state())) {
+        remaining.add(entry);
+      }
     }
-    List<KeyState> states = VALUES_CODEC.fromBytes(page.values());
-    var imported = new CompletableFuture<BitSet>();
+    if (imported.isEmpty()) {
+      return CompletableFuture.completedFuture(new ImportResult(0, Long.MAX_VALUE, remaining));
+    }
+    var result = new CompletableFuture<ImportResult>();
     store.applyRepairs(
         partitionIndex,
-        indexes.stream()
-            .mapToObj(i -> new KeyEntry(page.entries().get(i).key(), states.get(i)))
-            .toList(),
+        imported,
         Origin.REPAIR,
-        result -> imported.complete(result.equals(ApplyResult.DURABLE) ? indexes : new BitSet()));
-    return imported;
+        outcome -> {
+          if (!outcome.equals(ApplyResult.DURABLE)) {
+            remaining.addAll(imported);
+            imported.clear();
+          }
+          long oldestMs =
+              imported.stream()
+                  .mapToLong(entry -> entry.state().versions().get(0).timestampMs())
+                  .min()
+                  .orElse(Long.MAX_VALUE);
+          result.complete(new ImportResult(imported.size(), oldestMs, remaining));
+        });
+    return result;
   }
 
   @Override
@@ -161,17 +255,14 @@ final class MemoryRuns implements RunStore {
       int partitionIndex, long runId, BooleanSupplier mayRemove) {
     return store.readKeys(
         () -> {
-          MemoryRun run = runsById.get(runId);
-          if (run == null || !mayRemove.getAsBoolean()) {
+          PartitionRuns partition = getPartition(partitionIndex);
+          MemoryRun run = partition.runsById.get(runId);
+          if (run == null || drawFault() || !mayRemove.getAsBoolean()) {
             return 0;
           }
-          List<Key> keys =
-              run.states().keySet().stream()
-                  .filter(
-                      key -> hasLiveEntry(Set.of(runId), key, store.getState(partitionIndex, key)))
-                  .toList();
+          List<Key> keys = listLiveKeys(partitionIndex, run);
           keys.forEach(key -> store.removeKey(partitionIndex, key));
-          runsById.remove(runId);
+          partition.retireRun(run);
           return keys.size();
         });
   }

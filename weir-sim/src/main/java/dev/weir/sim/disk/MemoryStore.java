@@ -30,7 +30,6 @@ import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
 import dev.weir.sim.disk.SimulatedDisk.Anomaly;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +87,7 @@ public final class MemoryStore implements Store {
     this.disk = disk;
     image = disk.getImage();
     log = disk.openLog(loop);
-    runs = new MemoryRuns(this, loop.getRandom());
+    runs = new MemoryRuns(this, disk, loop.getRandom());
     recoveredPosition = image.isCorrupt ? LogPosition.EMPTY : image.position;
     if (image.isCorrupt) {
       image.watermarksMs.clear();
@@ -321,18 +320,6 @@ public final class MemoryStore implements Store {
                 keys.stream().map(getPartition(partitionIndex)::getState).toList()));
   }
 
-  /** Misses a sixteenth of them, as a key filter's false positives do. */
-  @Override
-  public BitSet findAbsentKeys(int partitionIndex, List<KeyEntry> entries) {
-    var absentIndexes = new BitSet();
-    for (int i = 0; i < entries.size(); i++) {
-      Key key = entries.get(i).key();
-      absentIndexes.set(
-          i, key.getHash() % 16 != 0 && getPartition(partitionIndex).getState(key).isEmpty());
-    }
-    return absentIndexes;
-  }
-
   @Override
   public CompletableFuture<List<KeyState>> readMetadata(int partitionIndex, List<Key> keys) {
     return readStoredStates(partitionIndex, keys)
@@ -360,7 +347,7 @@ public final class MemoryStore implements Store {
                     limit,
                     disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
                     (key, state) ->
-                        !runs.hasLiveEntry(skippedRunIds, key, state)
+                        !runs.hasLiveEntry(partitionIndex, skippedRunIds, key)
                             && Long.compareUnsigned(key.getOrderHash(), firstHash) >= 0
                             && Long.compareUnsigned(key.getOrderHash(), lastHash) <= 0));
   }
@@ -382,7 +369,7 @@ public final class MemoryStore implements Store {
               limit,
               disk.drawAnomaly(Anomaly.SHORT_SCAN_PAGE),
               (key, state) ->
-                  !runs.hasLiveEntry(skippedRunIds, key, state)
+                  !runs.hasLiveEntry(partitionIndex, skippedRunIds, key)
                       && state.versions().stream()
                           .mapToLong(Version::timestampMs)
                           .anyMatch(timestampMs -> timestampMs >= firstMs && timestampMs < toMs));

@@ -40,6 +40,10 @@ public final class SimulatedDisk {
   public enum Anomaly {
     /** A read of keys fails, while appends work. */
     READ_ERROR(0.3),
+    /**
+     * A run is merged during its pull, a page lacks its values, or an import or a removal declines.
+     */
+    RUN_FAULT(0.1),
     /** A scan page has fewer entries than its limit, or none. */
     SHORT_SCAN_PAGE(0.5);
 

@@ -8,6 +8,7 @@ import dev.weir.core.ring.Placement;
 import dev.weir.protocol.Slots;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,9 @@ public final class ChurnSimulation {
             .setting("tombstone.grace_ms", String.valueOf(GRACE_MS))
             .build();
     simulator = cluster.getSimulator();
+    cluster
+        .getHosts()
+        .forEach(host -> host.getDisk().enableAnomaly(SimulatedDisk.Anomaly.RUN_FAULT));
     random = simulator.getRandom().split();
     cluster.addViewListener(
         view ->

@@ -2,6 +2,7 @@ package dev.weir.sim.random;
 
 import dev.weir.core.version.KeyLimits;
 import dev.weir.sim.SimulatedCluster;
+import dev.weir.sim.disk.SimulatedDisk;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,11 @@ public final class RandomSimulation {
             .keyLimits(limits)
             .traceOutput(traceOutput)
             .build();
+    if (seed % 5 != 0) {
+      cluster
+          .getHosts()
+          .forEach(host -> host.getDisk().enableAnomaly(SimulatedDisk.Anomaly.RUN_FAULT));
+    }
     cluster
         .getSimulator()
         .trace(

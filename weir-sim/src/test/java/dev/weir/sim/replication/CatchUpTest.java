@@ -114,7 +114,7 @@ class CatchUpTest {
     threeNodes
         .cluster
         .getNetwork()
-        .delayFrames(source.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
+        .delayFrames(source.getId(), RepairFixture.FETCH_MESSAGE_ID, 5_000);
     source.start();
     threeNodes.runSeconds(2);
 

@@ -166,7 +166,8 @@ class ExchangeTest {
         .getNetwork()
         .setFrameFilter(
             (sender, receiver, id) ->
-                id != RepairFixture.SCAN_MESSAGE_ID || !sender.equals(third.getId()));
+                (id != RepairFixture.SCAN_MESSAGE_ID && id != RepairFixture.FETCH_MESSAGE_ID)
+                    || !sender.equals(third.getId()));
     third.crash();
     third.replaceDisk(new DiskImage());
     third.start();

@@ -83,7 +83,7 @@ class FarBehindTest {
 
     cluster
         .getNetwork()
-        .setFrameFilter((sender, receiver, id) -> id != RepairFixture.SCAN_MESSAGE_ID);
+        .setFrameFilter((sender, receiver, id) -> id != RepairFixture.FETCH_MESSAGE_ID);
 
     fixture.waitUntil(() -> getState(fixture.first) == PeerState.HEALTHY, Duration.ofSeconds(20));
     assertThat(RepairFixture.getStatus(returning).keysRepaired()).isLessThan(1_000);
@@ -101,7 +101,7 @@ class FarBehindTest {
     lagging
         .cluster
         .getNetwork()
-        .delayFrames(lagging.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 9_000);
+        .delayFrames(lagging.third.getId(), RepairFixture.FETCH_MESSAGE_ID, 9_000);
     lagging.third.crash();
     if (isRefilling) {
       lagging.third.replaceDisk(new DiskImage());
@@ -125,7 +125,7 @@ class FarBehindTest {
     returning.crash();
     fixture.runSeconds(keyCount / 100.0);
     fixture.storeKeys("missed", keyCount, fixture.first, fixture.second);
-    cluster.getNetwork().delayFrames(returning.getId(), RepairFixture.SCAN_MESSAGE_ID, 5_000);
+    cluster.getNetwork().delayFrames(returning.getId(), RepairFixture.FETCH_MESSAGE_ID, 8_000);
     returning.start();
     fixture.runSeconds(4);
   }

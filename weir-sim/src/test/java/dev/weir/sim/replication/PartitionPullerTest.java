@@ -179,7 +179,7 @@ class PartitionPullerTest {
 
     assertThat(getStatus(puller).keysRepaired()).isEqualTo(8_000);
     assertThat(fixture.cluster.getDurableValues(puller, "old7")).containsExactly("writer:1");
-    assertThat(fetchCount).hasValueBetween(1, 4);
+    assertThat(fetchCount).as("pages of up to 2,048 keys, in 4 streams").hasValueBetween(1, 8);
     assertThat(getStatus(source).bytesSent()).isLessThan(8_200L * "writer:1".length());
   }
 
@@ -190,7 +190,38 @@ class PartitionPullerTest {
 
     runHashPass();
 
-    assertThat(getStatus(source).bytesSent()).isEqualTo(1_000L * "writer:1".length());
+    assertThat(getStatus(source).bytesSent() / "writer:1".length())
+        .as("the missing keys, and at most half of the oldest bucket with one")
+        .isBetween(1_000L, 1_100L);
+  }
+
+  @Test
+  void requestsNoValuesOfASourceWhoseVersionsItHasReplaced() {
+    for (int i = 0; i < 1_000; i++) {
+      fixture.storeState("key" + i, createWrite("writer", 1, fixture.getNowMs() - 20_000), source);
+      fixture.storeState("key" + i, createWrite("writer", 2, fixture.getNowMs()), puller);
+    }
+
+    runSync(OPTIONS);
+
+    assertThat(getStatus(puller).keysScanned()).isEqualTo(1_000);
+    assertThat(getStatus(source).bytesSent()).isZero();
+  }
+
+  @Test
+  void listsOnlyTheBucketsThatChangedAfterItsCursor() {
+    fixture.storeKeys("shared", 1_000, source, puller);
+    fixture.storeKeys("other", 1_000, puller);
+    runSync(OPTIONS);
+    fixture.runSeconds(2);
+    long scannedCount = getStatus(puller).keysScanned();
+    assertThat(scannedCount).isEqualTo(1_000);
+    fixture.storeKeys("missing", 10, source);
+
+    runSync(OPTIONS);
+
+    assertThat(getStatus(puller).keysScanned() - scannedCount).isEqualTo(10);
+    assertThat(getStatus(puller).keysRepaired()).isEqualTo(10);
   }
 
   @Test

@@ -22,19 +22,34 @@ class PartitionRepairTest {
   private static final PullOptions RECOVERY = PullOptions.of(WorkClass.CATCH_UP);
   private static final PullOptions ROUTINE = PullOptions.of(WorkClass.COMPARISON);
   private static final int KEY_COUNT = 10_000;
+
+  /** What a pull can have requested: 2 pages of 2,048 keys in each of 4 streams. */
+  private static final int IN_FLIGHT_KEY_COUNT = 16_384;
+
+  private static final int LARGE_KEY_COUNT = 4 * IN_FLIGHT_KEY_COUNT;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private RepairFixture fixture;
   private SimulatedCluster cluster;
 
   private void startCluster(int partitionCount) {
+    startCluster(partitionCount, KEY_COUNT);
+  }
+
+  private void startCluster(int partitionCount, int keyCount) {
     fixture = new RepairFixture(RepairFixture.configureThreeNodes().partitionCount(partitionCount));
     cluster = fixture.cluster;
     // The watermark's first syncs are then over.
     fixture.waitUntil(
         () -> getStatus(fixture.third).oldestWatermarkMillis() > 0, Duration.ofMinutes(2));
     fixture.disableExchange();
-    fixture.storeKeys("key", KEY_COUNT, fixture.first, fixture.second);
+    for (int first = 0; first < keyCount; first += KEY_COUNT) {
+      fixture.storeKeys(
+          "key" + first + ":",
+          Math.min(KEY_COUNT, keyCount - first),
+          fixture.first,
+          fixture.second);
+    }
   }
 
   @Test
@@ -73,21 +88,22 @@ class PartitionRepairTest {
   @ParameterizedTest
   @ValueSource(longs = {2_000, 60_000})
   void takesOnlyTheDifferenceFromSlowSource(long scanDelayMs) {
-    startCluster(1);
+    startCluster(1, LARGE_KEY_COUNT);
     cluster
         .getNetwork()
-        .delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, scanDelayMs);
+        .delayFrames(fixture.third.getId(), RepairFixture.FETCH_MESSAGE_ID, scanDelayMs);
     var slow = addGoal(0, fixture.first, RECOVERY);
     fixture.runSeconds(0.1);
-    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.SCAN_MESSAGE_ID, 0);
+    cluster.getNetwork().delayFrames(fixture.third.getId(), RepairFixture.FETCH_MESSAGE_ID, 0);
     var fast = addGoal(0, fixture.second, RECOVERY);
 
     fixture.runSeconds(5);
 
     assertThat(fast).isCompleted();
     assertThat(slow).isCompleted();
-    assertThat(countSentKeys(fixture.first)).isLessThanOrEqualTo(1_024);
-    assertThat(getStatus(fixture.third).keysScanned()).isLessThanOrEqualTo(KEY_COUNT + 1_024);
+    assertThat(countSentKeys(fixture.first)).isLessThanOrEqualTo(IN_FLIGHT_KEY_COUNT / 2);
+    assertThat(getStatus(fixture.third).keysScanned())
+        .isLessThanOrEqualTo(LARGE_KEY_COUNT + IN_FLIGHT_KEY_COUNT / 2);
   }
 
   @Test
@@ -125,7 +141,7 @@ class PartitionRepairTest {
 
   @Test
   void suspendsRoutinePullDuringRecovery() {
-    startCluster(1);
+    startCluster(1, LARGE_KEY_COUNT);
     var routine = addGoal(0, fixture.first, ROUTINE.withLeafComparison());
     cluster.runUntil(() -> getStatus(fixture.third).keysRepaired() > 0, TIMEOUT);
     cluster
@@ -136,7 +152,7 @@ class PartitionRepairTest {
 
     assertThat(routine).isNotDone();
     waitForResult(routine);
-    assertThat(countSentKeys(fixture.first)).isLessThanOrEqualTo(2_048);
+    assertThat(countSentKeys(fixture.first)).isLessThanOrEqualTo(IN_FLIGHT_KEY_COUNT);
   }
 
   private CompletableFuture<PullResult> addGoal(

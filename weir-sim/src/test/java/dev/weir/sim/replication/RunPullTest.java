@@ -12,6 +12,7 @@ import dev.weir.sim.RepairFixture;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
+import dev.weir.sim.disk.SimulatedDisk;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -23,8 +24,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A node lacks more history than a few pages hold. */
 public class RunPullTest {
   static final int KEY_COUNT = 1_500;
-  private static final int LIST_RUNS_MESSAGE_ID = 58;
-  private static final int FETCH_RUN_PAGE_MESSAGE_ID = 59;
   private static final long TTL_MS = 3_600_000;
 
   private int pageCount;
@@ -55,7 +54,7 @@ public class RunPullTest {
     fixture
         .cluster
         .getNetwork()
-        .setFrameListener(frame -> pageCount += frame[0] == FETCH_RUN_PAGE_MESSAGE_ID ? 1 : 0);
+        .setFrameListener(frame -> pageCount += frame[0] == RepairFixture.FETCH_MESSAGE_ID ? 1 : 0);
 
     fixture.cluster.callNode(
         fixture.third,
@@ -80,6 +79,10 @@ public class RunPullTest {
   @MethodSource("listSeeds")
   void copyCountsOnlyWithEveryKey(long seed) {
     var fixture = new RepairFixture(configureCluster().seed(seed));
+    fixture
+        .cluster
+        .getHosts()
+        .forEach(host -> host.getDisk().enableAnomaly(SimulatedDisk.Anomaly.RUN_FAULT));
     var random = new SplittableRandom(seed);
     SimulatedHost puller = fixture.third;
     if (seed % 2 == 0) {
@@ -95,7 +98,7 @@ public class RunPullTest {
         .getNetwork()
         .setFrameFilter(
             (sender, receiver, id) -> {
-              if (id != FETCH_RUN_PAGE_MESSAGE_ID) {
+              if (id != RepairFixture.FETCH_MESSAGE_ID) {
                 return id != RepairFixture.SUMMARIZE_MESSAGE_ID;
               }
               pageCount++;

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 
 /**
  * What is derived from a partition's keys: the hash tree, the key count, the due counts and the
@@ -118,9 +119,19 @@ public final class PartitionSummary {
     return updateVersions(key, oldState, newState);
   }
 
-  /** Accounts for a new key in a run, which is collected with that run. */
-  public void addRunKey(Key key, KeyState state) {
-    updateVersions(key, KeyState.EMPTY, state);
+  /** Accounts for the new keys of a run, which have one version each and are collected with it. */
+  public void addRunKeys(List<HashTree.KeyTerms> keys) {
+    isDirty = true;
+    keyCount += keys.size();
+    for (HashTree.KeyTerms terms : keys) {
+      tree.addTerms(terms);
+      long number = Rows.getBucket(terms.bucketTerms()[0]);
+      if (number >= firstListedBucket) {
+        Bucket bucket = buckets.computeIfAbsent(number, unused -> new Bucket());
+        bucket.liveCount++;
+        bucket.addedCount++;
+      }
+    }
   }
 
   private boolean updateVersions(Key key, KeyState oldState, KeyState newState) {

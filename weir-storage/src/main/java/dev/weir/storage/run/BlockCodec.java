@@ -77,7 +77,21 @@ public final class BlockCodec {
   /** Returns the content of {@code block}, whose verified frame starts at {@code frameIndex}. */
   static byte[] decodeContent(BlockAddress block, byte[] source, int frameIndex)
       throws CorruptBlockException {
-    int bodyIndex = frameIndex + HEADER_BYTES;
+    return decodePayload(block, source, frameIndex + FrameFormat.FRAME_HEADER_BYTES);
+  }
+
+  /** Returns the content of a block that is not in a file, with its payload at {@code index}. */
+  static byte[] decodePayload(byte[] source, int index, int payloadBytes, int contentBytes)
+      throws CorruptBlockException {
+    return decodePayload(
+        new BlockAddress(0, FrameFormat.FRAME_HEADER_BYTES + payloadBytes, contentBytes),
+        source,
+        index);
+  }
+
+  private static byte[] decodePayload(BlockAddress block, byte[] source, int index)
+      throws CorruptBlockException {
+    int bodyIndex = index + 1;
     int bodyBytes = block.frameBytes() - HEADER_BYTES;
     byte type = source[bodyIndex - 1];
     if (type == PLAIN && bodyBytes == block.contentBytes()) {

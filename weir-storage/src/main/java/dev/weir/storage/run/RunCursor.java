@@ -165,9 +165,14 @@ public final class RunCursor {
     return Objects.requireNonNull(block).getState(indexInBlock);
   }
 
+  /** Returns {@link #getMetadata} without decoding it. */
+  byte[] getEncodedState() {
+    return Objects.requireNonNull(block).getEncodedState(indexInBlock);
+  }
+
   /** Writes {@link #getMetadata} without decoding it. */
   void writeMetadata(ByteBuf output) {
-    output.writeBytes(Objects.requireNonNull(block).getEncodedState(indexInBlock));
+    output.writeBytes(getEncodedState());
   }
 
   /** Returns the entry's state, whose version has this entry as its location. */

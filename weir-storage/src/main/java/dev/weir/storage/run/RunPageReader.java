@@ -5,7 +5,10 @@ import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.RunPage;
-import dev.weir.core.store.RunStore;
+import dev.weir.core.version.Key;
+import dev.weir.core.version.KeyState;
+import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.Version;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.SegmentFiles;
 import io.netty.buffer.ByteBuf;
@@ -13,13 +16,13 @@ import io.netty.buffer.ByteBufUtil;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.zip.CRC32C;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +33,18 @@ import org.jspecify.annotations.Nullable;
  * were.
  *
  * <pre>
- * values = blockCount (contentBytes payloadBytes payload)... (blockIndex offset)... crc32c:i32
  * cursor = entryIndex blockCount (address:i64 lastEntryIndex)...
  * </pre>
- *
- * <p>A block that is freed or corrupt has an empty payload.
  */
 public final class RunPageReader {
-  /** The event loops of both nodes handle a page in a few tasks of about 1 ms. */
+  /** The receiver's event loop handles a page in two tasks of under 1 ms. */
   private static final int MAX_ENTRY_COUNT = 4096;
 
   /** Ends the search for the rest of a block, whose last entries may be dead. */
   private static final int MAX_LOOKAHEAD_COUNT = 4096;
+
+  /** Bounds the time of a page whose filter selects few entries. */
+  private static final int MAX_EXAMINED_COUNT = 16_384;
 
   /** The remainder of a page is for the further entries of its blocks. */
   public static final double BLOCK_FRACTION = 0.875;
@@ -53,97 +56,130 @@ public final class RunPageReader {
   /** By block address: the index of its last entry that a page has taken. */
   private final Long2IntOpenHashMap lastIndexes = new Long2IntOpenHashMap();
 
-  private final Set<BlockAddress> blocks = new HashSet<>();
-  private final List<KeyEntry> entries = new ArrayList<>();
-  private final List<ValueReference> values = new ArrayList<>();
+  /** By block: its number in the page. */
+  private final Map<BlockAddress, Integer> blockNumbers = new LinkedHashMap<>();
 
-  public RunPageReader(Run run, SegmentFiles files, FrameFormat format) {
+  private final PageWriter page = new PageWriter();
+  private final boolean includesValues;
+  private final Predicate<KeyEntry> filter;
+  private final IntPredicate isExpiredSegment;
+  private int entryCount;
+  private long pageBytes;
+
+  /** The values in a segment that {@code isExpiredSegment} accepts are sent as expired. */
+  public RunPageReader(
+      Run run,
+      SegmentFiles files,
+      FrameFormat format,
+      boolean includesValues,
+      Predicate<KeyEntry> filter,
+      IntPredicate isExpiredSegment) {
     this.run = run;
+    this.includesValues = includesValues;
+    this.filter = filter;
+    this.isExpiredSegment = isExpiredSegment;
     keyReader = new BlockReader(files, format, BlockReader.READ_AHEAD_BYTES);
     valueReader = new BlockReader(files, format, BlockReader.READ_AHEAD_BYTES);
     lastIndexes.defaultReturnValue(-1);
   }
 
-  /** The states have their locations. */
   public RunPage readPage(byte @Nullable [] cursor, long maxBytes) throws IOException {
     KeyRange range =
         cursor == null
             ? KeyRange.ALL
             : KeyRange.ALL.raiseLower(KeyBound.below(run.findKey(decodeCursor(cursor), keyReader)));
     int nextIndex = selectEntries(new RunCursor(run, range, keyReader), maxBytes);
-    return new RunPage(entries, encodeValues(), nextIndex < 0 ? null : encodeCursor(nextIndex));
+    addValueBlocks();
+    return page.finishPage(nextIndex < 0 ? null : encodeCursor(nextIndex));
   }
 
   /** Returns the index of the first live entry that no page has taken, or -1. */
   private int selectEntries(RunCursor entry, long maxBytes) throws IOException {
     int nextIndex = -1;
     int unfinishedBlockCount = 0;
-    long pageBytes = 0;
-    while (entry.nextEntry()) {
+    for (int examinedCount = 0; entry.nextEntry(); examinedCount++) {
       int index = entry.getEntryIndex();
       ValueReference value = entry.getValue();
       BlockAddress block = value.block();
       if (index <= lastIndexes.get(block.address())) {
         continue;
       }
-      if (entries.size() == MAX_ENTRY_COUNT || (pageBytes >= maxBytes && blocks.size() > 1)) {
+      if (entryCount == MAX_ENTRY_COUNT
+          || examinedCount >= MAX_EXAMINED_COUNT
+          || (pageBytes >= maxBytes && blockNumbers.size() != 1)) {
         return nextIndex < 0 ? index : nextIndex;
       }
-      if (!blocks.contains(block)) {
-        boolean hasRoom =
-            pageBytes + block.frameBytes() <= BLOCK_FRACTION * maxBytes
-                && entries.size() <= BLOCK_FRACTION * MAX_ENTRY_COUNT;
-        if (nextIndex < 0 && !hasRoom && !blocks.isEmpty()) {
+      boolean isTaken = blockNumbers.containsKey(block);
+      if (nextIndex >= 0 && !isTaken) {
+        if (unfinishedBlockCount <= 0 || index - nextIndex > MAX_LOOKAHEAD_COUNT) {
+          break;
+        }
+        continue;
+      }
+      byte[] encodedState = entry.getEncodedState();
+      KeyState state = KeyStateCodec.METADATA.fromBytes(encodedState);
+      if (filter.test(new KeyEntry(entry.getKey(), state))) {
+        if (isExpiredSegment.test(block.getSegmentId())) {
+          addEntry(
+              entry.getKey(),
+              KeyStateCodec.METADATA.toBytes(state.mapVersions(Version::toExpired)),
+              PageWriter.NO_BLOCK,
+              0);
+        } else if (!includesValues) {
+          addEntry(entry.getKey(), encodedState, PageWriter.NO_BLOCK, 0);
+        } else if (isTaken || tryTakeBlock(block, maxBytes)) {
+          unfinishedBlockCount += isTaken ? 0 : 1;
+          isTaken = true;
+          addEntry(
+              entry.getKey(),
+              encodedState,
+              Objects.requireNonNull(blockNumbers.get(block)),
+              value.offset());
+        } else {
           nextIndex = index;
         }
-        if (nextIndex >= 0) {
-          if (unfinishedBlockCount <= 0 || index - nextIndex > MAX_LOOKAHEAD_COUNT) {
-            break;
-          }
-          continue;
-        }
-        blocks.add(block);
-        unfinishedBlockCount++;
-        pageBytes += block.frameBytes();
       }
-      entries.add(new KeyEntry(entry.getKey(), entry.getState()));
-      values.add(value);
-      lastIndexes.put(block.address(), index);
-      pageBytes += RunStore.ENTRY_COST_BYTES + entry.getKey().getBytes().length;
-      unfinishedBlockCount -= value.offset() + value.length() == block.contentBytes() ? 1 : 0;
+      if (isTaken) {
+        lastIndexes.put(block.address(), index);
+        unfinishedBlockCount -= value.offset() + value.length() == block.contentBytes() ? 1 : 0;
+      }
     }
     return nextIndex;
   }
 
-  private byte[] encodeValues() throws IOException {
-    List<BlockAddress> sorted =
-        blocks.stream().sorted(Comparator.comparingLong(BlockAddress::address)).toList();
-    ByteBuf output =
-        Wire.createBuffer(
-            sorted.stream().mapToInt(BlockAddress::frameBytes).sum()
-                + Long.BYTES * (values.size() + 2));
-    Wire.writeVarLong(output, sorted.size());
-    var indexesByAddress = new Long2IntOpenHashMap();
-    for (BlockAddress block : sorted) {
-      indexesByAddress.put(block.address(), indexesByAddress.size());
-      ByteBuffer payload = readPayload(block);
-      Wire.writeVarLong(output, block.contentBytes());
-      Wire.writeVarLong(output, payload.remaining());
-      output.writeBytes(
-          payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
+  private boolean tryTakeBlock(BlockAddress block, long maxBytes) {
+    boolean hasRoom =
+        blockNumbers.isEmpty()
+            || (pageBytes + block.frameBytes() <= BLOCK_FRACTION * maxBytes
+                && entryCount <= BLOCK_FRACTION * MAX_ENTRY_COUNT);
+    if (hasRoom) {
+      blockNumbers.put(block, blockNumbers.size() + 1);
+      pageBytes += block.frameBytes();
     }
-    for (ValueReference value : values) {
-      Wire.writeVarLong(output, indexesByAddress.get(value.block().address()));
-      Wire.writeVarLong(output, value.offset());
-    }
-    return ByteBufUtil.getBytes(
-        output.writeInt(computeChecksum(output.array(), output.writerIndex())));
+    return hasRoom;
   }
 
-  static int computeChecksum(byte[] bytes, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
+  private void addEntry(Key key, byte[] encodedState, int blockNumber, int offset) {
+    page.startEntry(key).writeBytes(encodedState);
+    page.finishEntry(blockNumber, offset);
+    entryCount++;
+    pageBytes += RunPage.ENTRY_COST_BYTES;
+  }
+
+  /** Reads the blocks in the order of their addresses, and adds them in that of their numbers. */
+  private void addValueBlocks() throws IOException {
+    Map<BlockAddress, ByteBuffer> payloads = new HashMap<>();
+    for (BlockAddress block :
+        blockNumbers.keySet().stream()
+            .sorted(Comparator.comparingLong(BlockAddress::address))
+            .toList()) {
+      ByteBuffer payload = readPayload(block);
+      payloads.put(block, ByteBuffer.allocate(payload.remaining()).put(payload).flip());
+    }
+    page.reserveBlockBytes((int) pageBytes);
+    for (BlockAddress block : blockNumbers.keySet()) {
+      page.addValueBlock(Objects.requireNonNull(payloads.get(block)), block.contentBytes());
+    }
   }
 
   /** The receiver fetches the keys of an omitted block one by one, which reports any damage. */

@@ -3,8 +3,7 @@ package dev.weir.storage.shipping;
 import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.RunPage;
-import dev.weir.core.store.RunStore;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.storage.checkpoint.Checkpointer;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.CommitLog;
@@ -56,10 +55,21 @@ public final class RunImporter {
 
   private static final int MAX_BATCH_PAGE_COUNT = 16;
 
-  private record Request(
-      int partitionIndex, RunPage page, BitSet selectedIndexes, CompletableFuture<BitSet> result) {}
+  /** Fewer keys cost less in the log than as a run that must be merged. */
+  private static final int MIN_ENTRY_COUNT = 64;
 
-  private record WrittenRun(Request request, ReceivedPage page, StoredRun stored) {}
+  /** The entries of {@code page} at {@code indexes}, which are of one expiry window. */
+  private record Request(
+      int partitionIndex,
+      ReceivedPage page,
+      long window,
+      BitSet indexes,
+      long costBytes,
+      CompletableFuture<BitSet> result) {}
+
+  /** {@code terms} are those of the entries. */
+  private record WrittenRun(
+      Request request, List<KeyEntry> entries, List<HashTree.KeyTerms> terms, StoredRun stored) {}
 
   private static final class Output {
     final RunOutput files;
@@ -104,17 +114,37 @@ public final class RunImporter {
     this.runner = runner;
   }
 
-  /** As {@link RunStore#importPage}. */
-  CompletableFuture<BitSet> importPage(int partitionIndex, RunPage page, BitSet selectedIndexes) {
-    BitSet absentIndexes =
-        index.findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, page.entries()));
-    absentIndexes.and(selectedIndexes);
-    var request = new Request(partitionIndex, page, absentIndexes, new CompletableFuture<>());
+  /**
+   * Stores some or all of those entries at {@code indexes} whose keys are absent.
+   *
+   * @param indexes one group of {@link ReceivedPage#groupRunEntries}
+   * @return the indexes of the stored entries, once they are durable
+   */
+  CompletableFuture<BitSet> importEntries(
+      int partitionIndex, ReceivedPage page, long window, BitSet indexes, long costBytes) {
+    int[] pageIndexes = indexes.stream().toArray();
+    var absentIndexes = new BitSet();
+    if (pageIndexes.length >= MIN_ENTRY_COUNT) {
+      index
+          .findAbsentKeys(KeyIndex.listPartitionKeys(partitionIndex, listEntries(page, indexes)))
+          .stream()
+          .forEach(i -> absentIndexes.set(pageIndexes[i]));
+    }
+    if (absentIndexes.cardinality() < MIN_ENTRY_COUNT) {
+      return CompletableFuture.completedFuture(new BitSet());
+    }
+    var request =
+        new Request(
+            partitionIndex, page, window, absentIndexes, costBytes, new CompletableFuture<>());
     queue.add(request);
     if (!isRunning) {
       startBatch();
     }
     return request.result();
+  }
+
+  private static List<KeyEntry> listEntries(ReceivedPage page, BitSet indexes) {
+    return indexes.stream().mapToObj(page.getEntries()::get).toList();
   }
 
   private void startBatch() {
@@ -152,7 +182,7 @@ public final class RunImporter {
   }
 
   private void runBatch(List<Request> batch) {
-    batch.forEach(request -> diskSpace.chargeBytes(request.page().getCostBytes()));
+    batch.forEach(request -> diskSpace.chargeBytes(request.costBytes()));
     CompletableFuture<Void> committed =
         resources
             .importThread
@@ -192,18 +222,20 @@ public final class RunImporter {
   private List<WrittenRun> writeRuns(List<Request> batch) throws IOException {
     var runs = new ArrayList<WrittenRun>();
     for (Request request : batch) {
-      var page = new ReceivedPage(request.page(), request.selectedIndexes());
-      if (page.getEntries().isEmpty()) {
-        resources.backgroundMailbox.post(() -> request.result().complete(new BitSet()));
-        continue;
-      }
       Output output =
           outputsByWindow.computeIfAbsent(
-              page.getWindow(),
+              request.window(),
               unused ->
                   new Output(new RunOutput(resources.files, resources.format, resources.runs)));
+      List<KeyEntry> entries = listEntries(request.page(), request.indexes());
       runs.add(
-          new WrittenRun(request, page, page.writeRun(request.partitionIndex(), output.files)));
+          new WrittenRun(
+              request,
+              entries,
+              entries.stream()
+                  .map(entry -> HashTree.computeTerms(entry.key(), entry.state()))
+                  .toList(),
+              request.page().writeRun(request.partitionIndex(), request.indexes(), output.files)));
     }
     for (Output output : outputsByWindow.values()) {
       output.segments = output.files.finishSegments();
@@ -220,20 +252,25 @@ public final class RunImporter {
   }
 
   private void commitRun(WrittenRun run) {
-    List<KeyEntry> entries = run.page().getEntries();
+    List<KeyEntry> entries = run.entries();
     List<PartitionKey> keys = KeyIndex.listPartitionKeys(run.request().partitionIndex(), entries);
     BitSet absentIndexes =
         writer.getDiskError() == null ? index.findAbsentKeys(keys) : new BitSet();
     var liveEntries = new ArrayList<KeyEntry>(entries.size());
+    var liveTerms = new ArrayList<HashTree.KeyTerms>(entries.size());
     var importedIndexes = new BitSet();
-    for (int i = 0; i < keys.size(); i++) {
+    BitSet pageIndexes = run.request().indexes();
+    for (int i = 0, pageIndex = pageIndexes.nextSetBit(0);
+        i < keys.size();
+        i++, pageIndex = pageIndexes.nextSetBit(pageIndex + 1)) {
       PartitionKey key = keys.get(i);
       if (absentIndexes.get(i)
           && !runner.clientWrites().hasUnmergedWrite(key)
           && !index.withheldMarkers.hasMarkers(key)) {
         runner.remover().cancelRemoval(key);
         liveEntries.add(entries.get(i));
-        importedIndexes.set(run.page().getPageIndex(i));
+        liveTerms.add(run.terms().get(i));
+        importedIndexes.set(pageIndex);
       } else {
         run.stored().markDead(i);
       }
@@ -243,10 +280,11 @@ public final class RunImporter {
       result.complete(importedIndexes);
       return;
     }
-    Output output = Objects.requireNonNull(outputsByWindow.get(run.page().getWindow()));
+    Output output = Objects.requireNonNull(outputsByWindow.get(run.request().window()));
     var imported = new ImportRecord(run.stored(), output.segments);
     resources.records.appendImport(log, imported);
-    imported.addRun(resources.segments, index, liveEntries, resources.logWriter.getLastSequence());
+    imported.addRun(
+        resources.segments, index, liveEntries, liveTerms, resources.logWriter.getLastSequence());
     imported.listChanges(index.changeLog, liveEntries);
     Futures.handleOutcome(
         resources.loop,

@@ -1,5 +1,7 @@
 package dev.weir.storage.shipping;
 
+import dev.weir.core.runtime.Futures;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.RunPage;
@@ -9,10 +11,12 @@ import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.store.tree.TermSum;
+import dev.weir.core.version.KeyState;
 import dev.weir.storage.LogStore;
 import dev.weir.storage.index.PartitionSummary;
-import dev.weir.storage.read.ValueReader;
 import dev.weir.storage.run.BlockReader;
+import dev.weir.storage.run.PageWriter;
+import dev.weir.storage.run.ReceivedPage;
 import dev.weir.storage.run.Run;
 import dev.weir.storage.run.RunCursor;
 import dev.weir.storage.run.RunLayout;
@@ -21,27 +25,38 @@ import dev.weir.storage.run.StoredRun;
 import dev.weir.storage.state.KeyIndex;
 import dev.weir.storage.state.StoreResources;
 import dev.weir.storage.write.OperationRunner;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RunStore} of a {@link LogStore}. Event loop only. */
 public record RunShipping(
     StoreResources resources,
     OperationRunner runner,
-    ValueReader reader,
     RunImporter importer,
-    KeyIndex index)
+    KeyIndex index,
+    Supplier<ExpiryTime> expiryTime)
     implements RunStore {
-  /** For the estimate of a run's size. */
-  private static final int USUAL_KEY_BYTES = 64;
+  /** The most values that one import decompresses. The other entries remain without theirs. */
+  private static final long MAX_REMAINING_VALUE_BYTES = 4 << 20;
+
+  /** {@code runIndexes} are the groups of the entries that are not equal. */
+  private record DecodedPage(
+      ReceivedPage page, BitSet equalIndexes, Map<Long, BitSet> runIndexes) {}
 
   @Override
   public List<RunSummary> listRuns(int partitionIndex) {
     return resources.runs.listActiveRuns(partitionIndex).stream()
-        .filter(stored -> !resources.runs.hasFreedAllValues(stored))
         .map(RunShipping::summarizeRun)
         .toList();
   }
@@ -49,7 +64,7 @@ public record RunShipping(
   private static RunSummary summarizeRun(StoredRun stored) {
     long pageBytes =
         stored.getLayout().valueShares().stream().mapToLong(RunLayout.Share::byteCount).sum()
-            + (long) (ENTRY_COST_BYTES + USUAL_KEY_BYTES) * stored.getLiveCount();
+            + (long) RunPage.ENTRY_COST_BYTES * stored.getLiveCount();
     return new RunSummary(
         stored.run.getId(),
         stored.scope.minStampMs(),
@@ -60,24 +75,62 @@ public record RunShipping(
 
   @Override
   public CompletableFuture<RunPage> readPage(
-      int partitionIndex, long runId, byte @Nullable [] cursor, long maxBytes) {
+      int partitionIndex,
+      long runId,
+      byte @Nullable [] cursor,
+      long maxBytes,
+      boolean includesValues,
+      Predicate<KeyEntry> filter) {
+    return runWithMemory(
+        3 * maxBytes,
+        reservation -> {
+          Run run = getActiveRun(partitionIndex, runId);
+          IntSet expiredIds =
+              IntOpenHashSet.toSet(
+                  run.getLayout().valueShares().stream()
+                      .mapToInt(RunLayout.Share::segmentId)
+                      .filter(this::isExpiredSegment));
+          var reader =
+              new RunPageReader(
+                  run,
+                  resources.files,
+                  resources.format,
+                  includesValues,
+                  filter,
+                  expiredIds::contains);
+          return resources.pageThreads.call(() -> reader.readPage(cursor, maxBytes));
+        });
+  }
+
+  private boolean isExpiredSegment(int segmentId) {
+    return !resources.segments.hasSegment(segmentId)
+        || expiryTime.get().hasExpired(resources.segments.getExpiry(segmentId));
+  }
+
+  private <T> CompletableFuture<T> runWithMemory(
+      long byteCount, Function<ValueBudget.Reservation, CompletableFuture<T>> action) {
     return resources.valueBudget.runWithReservation(
         ValueBudget.Use.BACKGROUND_LOAD,
         reservation ->
-            runner.runReadQuery(
+            runner.runQuery(
                 () -> {
-                  if (!reservation.tryAddBytes(2 * maxBytes)) {
+                  if (!reservation.tryAddBytes(byteCount)) {
                     throw new StoreException(
-                        "the node has no memory for a page of maxBytes=" + maxBytes);
+                        "the node has no memory for a page: byteCount=" + byteCount);
                   }
-                  var pageReader =
-                      new RunPageReader(
-                          getActiveRun(partitionIndex, runId), resources.files, resources.format);
-                  return resources
-                      .repairReaders
-                      .call(() -> pageReader.readPage(cursor, maxBytes))
-                      .thenApply(this::markExpiredValues);
+                  return action.apply(reservation);
                 }));
+  }
+
+  @Override
+  public CompletableFuture<RunPage> packPage(List<KeyEntry> entries) {
+    long valueBytes = 0;
+    for (KeyEntry entry : entries) {
+      valueBytes += entry.state().isLoaded() ? entry.state().getValueBytes() : 0;
+    }
+    return runWithMemory(
+        2 * valueBytes,
+        reservation -> resources.pageThreads.call(() -> PageWriter.packEntries(entries)));
   }
 
   private Run getActiveRun(int partitionIndex, long runId) {
@@ -89,16 +142,80 @@ public record RunShipping(
     return stored.run;
   }
 
-  private RunPage markExpiredValues(RunPage page) {
-    page.entries()
-        .replaceAll(entry -> new KeyEntry(entry.key(), reader.markExpiredValues(entry.state())));
-    return page;
+  @Override
+  public CompletableFuture<ImportResult> importPage(
+      int partitionIndex, RunPage page, Predicate<KeyState> mayImport) {
+    return Futures.startAction(
+        () ->
+            runWithMemory(
+                ReceivedPage.estimateHeapBytes(page),
+                reservation ->
+                    resources
+                        .pageThreads
+                        .call(() -> decodePage(partitionIndex, page, mayImport))
+                        .thenCompose(
+                            decoded ->
+                                importRuns(partitionIndex, decoded, page.getCostBytes())
+                                    .thenCompose(
+                                        importedIndexes ->
+                                            loadRemaining(
+                                                decoded, importedIndexes, reservation)))));
   }
 
-  @Override
-  public CompletableFuture<BitSet> importPage(
-      int partitionIndex, RunPage page, BitSet selectedIndexes) {
-    return runner.runOperation(() -> importer.importPage(partitionIndex, page, selectedIndexes));
+  /** Blocks. */
+  private DecodedPage decodePage(int partitionIndex, RunPage encoded, Predicate<KeyState> mayImport)
+      throws IOException {
+    var page = new ReceivedPage(encoded);
+    BitSet equalIndexes =
+        page.findEqualEntries(
+            resources.runs.listActiveRuns(partitionIndex),
+            resources.storedStates.runs().getBlocks());
+    return new DecodedPage(
+        page,
+        equalIndexes,
+        page.groupRunEntries(
+            i -> !equalIndexes.get(i) && mayImport.test(page.getEntries().get(i).state())));
+  }
+
+  private CompletableFuture<BitSet> importRuns(
+      int partitionIndex, DecodedPage decoded, long costBytes) {
+    var importedIndexes = new BitSet();
+    var imports = new ArrayList<CompletableFuture<Void>>();
+    decoded
+        .runIndexes()
+        .forEach(
+            (window, indexes) ->
+                imports.add(
+                    importer
+                        .importEntries(
+                            partitionIndex,
+                            decoded.page(),
+                            window,
+                            indexes,
+                            costBytes / decoded.runIndexes().size())
+                        .thenAccept(importedIndexes::or)));
+    return Futures.awaitAll(imports).thenApply(unused -> importedIndexes);
+  }
+
+  private CompletableFuture<ImportResult> loadRemaining(
+      DecodedPage decoded, BitSet importedIndexes, ValueBudget.Reservation reservation) {
+    ReceivedPage page = decoded.page();
+    var remainingIndexes = new BitSet();
+    remainingIndexes.set(0, page.getEntries().size());
+    remainingIndexes.andNot(importedIndexes);
+    remainingIndexes.andNot(decoded.equalIndexes());
+    long valueBytes = Math.min(MAX_REMAINING_VALUE_BYTES, page.countValueBytes(remainingIndexes));
+    long maxValueBytes = reservation.tryAddBytes(valueBytes) ? valueBytes : 0;
+    return resources.pageThreads.call(
+        () ->
+            new ImportResult(
+                importedIndexes.cardinality(),
+                importedIndexes.stream()
+                    .mapToLong(
+                        i -> page.getEntries().get(i).state().versions().get(0).timestampMs())
+                    .min()
+                    .orElse(Long.MAX_VALUE),
+                page.loadEntries(remainingIndexes, maxValueBytes)));
   }
 
   @Override
@@ -122,7 +239,7 @@ public record RunShipping(
     TermSum terms = tree.createTermSum();
     int liveCount = stored.getLiveCount();
     return resources
-        .repairReaders
+        .pageThreads
         .run(
             () -> {
               var blocks =

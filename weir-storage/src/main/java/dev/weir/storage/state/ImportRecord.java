@@ -6,6 +6,7 @@ import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyRange;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.run.BlockReader;
 import dev.weir.storage.run.RunCursor;
@@ -69,11 +70,28 @@ public record ImportRecord(StoredRun stored, List<SegmentTable.Segment> segments
    */
   public void addRun(
       SegmentTable table, KeyIndex index, List<KeyEntry> liveEntries, long logSequence) {
+    addRun(
+        table,
+        index,
+        liveEntries,
+        liveEntries.stream()
+            .map(entry -> HashTree.computeTerms(entry.key(), entry.state()))
+            .toList(),
+        logSequence);
+  }
+
+  /** As above, with the {@code terms} of {@code liveEntries}, which any thread can compute. */
+  public void addRun(
+      SegmentTable table,
+      KeyIndex index,
+      List<KeyEntry> liveEntries,
+      List<HashTree.KeyTerms> terms,
+      long logSequence) {
     for (SegmentTable.Segment segment : segments) {
       table.extendSegment(segment);
       table.recordLogReference(segment.id(), logSequence);
     }
-    index.addImportedRun(stored, liveEntries);
+    index.addImportedRun(stored, liveEntries, terms);
   }
 
   public void listChanges(ChangeLog changeLog, List<KeyEntry> liveEntries) {

@@ -172,11 +172,11 @@ public final class KeyIndex {
   /**
    * Adds a run whose segments are in the table. The keys of its {@code liveEntries} must be absent.
    */
-  void addImportedRun(StoredRun stored, List<KeyEntry> liveEntries) {
+  void addImportedRun(StoredRun stored, List<KeyEntry> liveEntries, List<HashTree.KeyTerms> terms) {
     int partitionIndex = stored.scope.partitionIndex();
     PartitionSummary summary = getOrCreateSummary(partitionIndex);
+    summary.addRunKeys(terms);
     for (KeyEntry entry : liveEntries) {
-      summary.addRunKey(entry.key(), entry.state());
       cache.getImportedKeys().addKey(partitionIndex, entry.key());
     }
     keyCount += liveEntries.size();

@@ -108,6 +108,13 @@ public final class StoreResources implements AutoCloseable {
   public final IoExecutor mergeThread;
 
   public final IoExecutor importThread;
+
+  /**
+   * They encode and decode the pages of repair. At a low priority, a busy node would never catch
+   * up.
+   */
+  public final IoExecutor pageThreads;
+
   public final IoExecutor fileThread;
 
   /** Its reads of bad sectors can take seconds, so no other work shares it. */
@@ -185,6 +192,8 @@ public final class StoreResources implements AutoCloseable {
     skippedWriteThread = createBackgroundExecutor("skipped-writes", 1);
     importThread =
         createExecutor("import", 1, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
+    pageThreads =
+        createExecutor("pages", 4, ThreadClass.BATCH, backgroundMailbox, errors::recordReadError);
     fileThread = createExecutor("files", 2);
     changeStore =
         new FileChangeStore(

@@ -1,6 +1,7 @@
 package dev.weir.storage.shipping;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.KeyEntry;
@@ -10,26 +11,34 @@ import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PageLimit;
 import dev.weir.core.store.RunPage;
+import dev.weir.core.store.RunStore;
 import dev.weir.core.store.RunSummary;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.ReadTime;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
 import dev.weir.storage.LogStore;
 import dev.weir.storage.RunTestBase;
 import dev.weir.storage.StoreFixture;
 import dev.weir.storage.Writes;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.run.PageWriter;
+import dev.weir.storage.run.ReceivedPage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +82,10 @@ class RunShippingTest extends RunTestBase {
   }
 
   private List<RunPage> readPages() {
+    return readPages(/* includesValues= */ true, entry -> true);
+  }
+
+  private List<RunPage> readPages(boolean includesValues, Predicate<KeyEntry> filter) {
     var pages = new ArrayList<RunPage>();
     for (RunSummary run : listSourceRuns()) {
       byte[] next = null;
@@ -80,42 +93,165 @@ class RunShippingTest extends RunTestBase {
         byte[] cursor = next;
         RunPage page =
             source.loop.call(
-                () -> source.store.getRuns().readPage(0, run.id(), cursor, PAGE_BYTES));
-        pages.add(
-            new RunPage(
-                page.entries().stream()
-                    .map(KeyEntry.METADATA_CODEC::toBytes)
-                    .map(KeyEntry.METADATA_CODEC::fromBytes)
-                    .toList(),
-                page.values(),
-                null));
+                () ->
+                    source
+                        .store
+                        .getRuns()
+                        .readPage(0, run.id(), cursor, PAGE_BYTES, includesValues, filter));
+        pages.add(RunPage.CODEC.fromBytes(RunPage.CODEC.toBytes(page)));
         next = page.nextCursor();
       } while (next != null);
     }
     return pages;
   }
 
-  private CompletableFuture<BitSet> startImport(RunPage page) {
-    var indexes = new BitSet();
-    indexes.set(0, page.entries().size());
-    LogStore store = fixture.store;
-    return fixture.loop.start(() -> store.getRuns().importPage(0, page, indexes));
+  private static List<KeyEntry> listEntries(RunPage page) {
+    try {
+      return new ReceivedPage(page).getEntries();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  /** Repairs the keys that an import leaves out, as a pull does. Returns the imported count. */
+  private static List<Key> listKeys(List<KeyEntry> entries) {
+    return entries.stream().map(KeyEntry::key).toList();
+  }
+
+  private RunPage packPage(Collection<Key> keys) {
+    List<KeyEntry> entries =
+        keys.stream().map(key -> new KeyEntry(key, source.read(0, key))).toList();
+    return source.loop.call(() -> source.store.getRuns().packPage(entries));
+  }
+
+  private CompletableFuture<RunStore.ImportResult> startImport(RunPage page) {
+    LogStore store = fixture.store;
+    return fixture.loop.start(() -> store.getRuns().importPage(0, page, state -> true));
+  }
+
+  private RunStore.ImportResult importPage(RunPage page) {
+    return fixture.loop.await(startImport(page));
+  }
+
   private int shipRuns() {
-    int importedCount = 0;
-    for (RunPage page : readPages()) {
-      BitSet imported = fixture.loop.await(startImport(page));
-      importedCount += imported.cardinality();
-      IntStream.range(0, page.entries().size())
-          .filter(i -> !imported.get(i))
-          .mapToObj(i -> page.entries().get(i).key())
-          .map(key -> fixture.startApply(0, key, source.read(0, key), Origin.REPAIR))
-          .toList()
-          .forEach(result -> assertThat(fixture.loop.await(result)).isEqualTo(ApplyResult.DURABLE));
-    }
-    return importedCount;
+    return readPages().stream().mapToInt(this::shipPage).sum();
+  }
+
+  /** Merges the entries that the import leaves, as a pull does. Returns the imported count. */
+  private int shipPage(RunPage page) {
+    RunStore.ImportResult result = importPage(page);
+    result.remaining().stream()
+        .map(
+            entry ->
+                fixture.startApply(
+                    0,
+                    entry.key(),
+                    entry.state().isLoaded() ? entry.state() : source.read(0, entry.key()),
+                    Origin.REPAIR))
+        .toList()
+        .forEach(applied -> assertThat(fixture.loop.await(applied)).isEqualTo(ApplyResult.DURABLE));
+    return result.importedCount();
+  }
+
+  @Test
+  void packedPageCarriesAnyState() throws IOException {
+    Map<Key, KeyState> deltas = new TreeMap<>();
+    IntStream.range(0, 100).forEach(i -> deltas.put(getReportKey(i, 500), createReport(i, 31)));
+    deltas.put(REPORT_KEY, Writes.createPut("sibling", 1));
+    deltas.put(KEY, createFirstPut(0));
+    Dot dot = Writes.createDot("writer", 1);
+    deltas.put(
+        Key.of("deleted"),
+        KeyState.ofWrite(Version.ofTombstone(dot, FIRST_MS), VersionVector.EMPTY));
+    deltas.put(Key.of("empty"), Writes.createPut(dot, FIRST_MS, Version.NEVER_EXPIRES, 0));
+    deltas.put(
+        Key.of("large".repeat(100)),
+        Writes.createPut(dot, FIRST_MS, Version.NEVER_EXPIRES, 200_000));
+    changeSource(() -> applyDeltas(deltas));
+    RunPage page = packPage(deltas.keySet());
+
+    RunStore.ImportResult result = importPage(page);
+
+    assertThat(result.importedCount()).isEqualTo(100);
+    assertThat(result.oldestStampMs())
+        .isEqualTo(createReport(0, 31).versions().get(0).timestampMs());
+    assertThat(result.remaining()).hasSize(5).allMatch(entry -> entry.state().isLoaded());
+    result.remaining().forEach(entry -> StoreFixture.verifyValues(entry.state()));
+    shipPage(page);
+    shipRuns();
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void leavesAFewKeysToTheLogWithTheirValues() {
+    RunStore.ImportResult result = importPage(packPage(List.of(REPORT_KEY)));
+
+    assertThat(result.importedCount()).isZero();
+    assertThat(result.remaining()).singleElement().matches(entry -> entry.state().isLoaded());
+  }
+
+  @Test
+  void pageWithoutValuesLeavesOnlyTheEntriesThatNoRunHas() {
+    Predicate<KeyEntry> isEarly =
+        entry -> entry.state().versions().get(0).timestampMs() < FIRST_MS + 15_000;
+    readPages(/* includesValues= */ true, isEarly).forEach(this::shipPage);
+    fixture.loop.await(
+        fixture.startApply(0, REPORT_KEY, Writes.createPut("sibling", 1), Origin.REPAIR));
+
+    List<RunPage> pages = readPages(/* includesValues= */ false, entry -> true);
+    List<KeyEntry> remaining =
+        pages.stream().flatMap(page -> importPage(page).remaining().stream()).toList();
+
+    assertThat(pages).allMatch(page -> page.valueBytes() == 0);
+    assertThat(remaining).noneMatch(entry -> entry.state().isLoaded());
+    assertThat(listKeys(remaining)).hasSize(15 * VEHICLE_COUNT + 1).contains(REPORT_KEY);
+    assertThat(remaining).filteredOn(isEarly).hasSize(1);
+  }
+
+  @Test
+  void sendsNoValueOfAnExpiredSegment() {
+    source.advanceExpiryTime(FIRST_MS + 3 * TTL_MS);
+
+    List<RunPage> pages = readPages();
+
+    assertThat(pages).isNotEmpty().allMatch(page -> page.valueBytes() == 0);
+    assertThat(listEntries(pages.get(0)))
+        .allMatch(entry -> entry.state().versions().get(0).kind() == Version.Kind.EXPIRED);
+  }
+
+  @Test
+  void removesTheLiveEntriesOfARunUnlessItsGuardRefuses() throws IOException {
+    shipRuns();
+    applyDeltas(Map.of(REPORT_KEY, Writes.createPut("sibling", 1)));
+    List<RunSummary> runs = fixture.loop.get(() -> fixture.store.getRuns().listRuns(0));
+    assertThat(
+            fixture.loop.call(
+                () -> fixture.store.getRuns().removeRun(0, runs.get(0).id(), () -> false)))
+        .isZero();
+    verifyStore();
+
+    int removedCount =
+        runs.stream()
+            .mapToInt(
+                run ->
+                    fixture.loop.call(
+                        () -> fixture.store.getRuns().removeRun(0, run.id(), () -> true)))
+            .sum();
+
+    assertThat(removedCount).isEqualTo(expected.size() - 1);
+    expected.keySet().retainAll(Set.of(REPORT_KEY));
+    applyDeltas(Map.of(getReportKey(3, 0), createReport(3, 0)));
+    verifyStore();
+    fixture.writeCheckpoint();
+    verifyAcrossPowerLoss();
+  }
+
+  @Test
+  void forgetsTheCachedStatesOfARemovedRun() {
+    RunSummary run = listSourceRuns().get(0);
+    source.loop.call(() -> source.store.getRuns().removeRun(0, run.id(), () -> true));
+
+    assertThat(source.loop.call(() -> source.store.readMetadata(0, List.of(REPORT_KEY))))
+        .containsExactly(KeyState.EMPTY);
   }
 
   @Test
@@ -200,12 +336,12 @@ class RunShippingTest extends RunTestBase {
 
     assertThat(
             pages.stream()
-                .flatMap(page -> page.entries().stream())
+                .flatMap(page -> listEntries(page).stream())
                 .map(KeyEntry::key)
                 .sorted()
                 .toList())
         .isEqualTo(List.copyOf(expected.keySet()));
-    assertThat(pages.stream().mapToLong(page -> page.values().length).sum())
+    assertThat(pages.stream().mapToLong(RunPage::valueBytes).sum())
         .isLessThan(200L * expected.size());
     assertThat(shipRuns()).isEqualTo(expected.size());
     verifyAcrossPowerLoss();
@@ -234,16 +370,22 @@ class RunShippingTest extends RunTestBase {
   @Test
   void leavesOutKeysThatAppearWhileThePageIsWritten() throws IOException {
     RunPage page = readPages().get(0);
+    List<Key> keys = listKeys(listEntries(page));
     CompletableFuture<Void> release = blockThreads(fixture.store.resources.importThread, 1);
-    CompletableFuture<BitSet> first = startImport(page);
-    CompletableFuture<BitSet> second = startImport(page);
-    applyDeltas(Map.of(page.entries().get(0).key(), Writes.createPut("sibling", 1)));
+    var imports = List.of(startImport(page), startImport(page));
+    fixture.writeCheckpoint(); // Both imports have found the keys absent by then.
+    applyDeltas(Map.of(keys.get(0), Writes.createPut("sibling", 1)));
     fixture.writeCheckpoint();
-    applyDeltas(Map.of(page.entries().get(1).key(), Writes.createPut("sibling", 1)));
+    applyDeltas(Map.of(keys.get(1), Writes.createPut("sibling", 1)));
+
     release.complete(null);
 
-    assertThat(fixture.loop.await(first).nextSetBit(0)).isEqualTo(2);
-    assertThat(fixture.loop.await(second).cardinality()).isZero();
+    List<RunStore.ImportResult> results = imports.stream().map(fixture.loop::await).toList();
+    assertThat(results)
+        .map(RunStore.ImportResult::importedCount)
+        .containsExactlyInAnyOrder(keys.size() - 2, 0);
+    assertThat(results)
+        .allMatch(result -> listKeys(result.remaining()).containsAll(keys.subList(0, 2)));
     shipRuns();
     verifyAcrossPowerLoss();
   }
@@ -254,12 +396,12 @@ class RunShippingTest extends RunTestBase {
     emptyCaches();
     fixture.countFilterMatches(0, 1);
     RunPage page = readPages().get(0);
-    KeyEntry entry = page.entries().get(0);
+    KeyEntry entry = listEntries(page).get(0);
     CompletableFuture<Void> release = blockThreads(fixture.store.resources.backgroundReaders);
     CompletableFuture<List<KeyState>> lookup =
         fixture.loop.start(() -> fixture.store.readMetadata(0, List.of(KEY, entry.key())));
 
-    assertThat(fixture.loop.await(startImport(page)).get(0)).isTrue();
+    assertThat(importPage(page).remaining()).doesNotContain(entry);
     release.complete(null);
 
     assertThat(fixture.loop.await(lookup)).containsExactly(expected.get(KEY), entry.state());
@@ -272,15 +414,15 @@ class RunShippingTest extends RunTestBase {
     for (RunPage page : readPages()) {
       for (boolean isImported = false; !isImported; ) {
         fixture.disk.schedulePowerLoss(1 + syncCount++ % 16);
-        CompletableFuture<BitSet> result = startImport(page);
+        CompletableFuture<RunStore.ImportResult> result = startImport(page);
         fixture.awaitAllOrPowerLoss(List.of(result.exceptionally(failure -> null)));
         isImported =
             result.isDone()
                 && !result.isCompletedExceptionally()
                 && !fixture.disk.powerLoss.isDone();
         if (isImported) {
-          result.join().stream()
-              .mapToObj(page.entries()::get)
+          listEntries(page).stream()
+              .filter(Predicate.not(Set.copyOf(result.join().remaining())::contains))
               .forEach(entry -> acknowledged.put(entry.key(), entry.state()));
         }
         fixture.restartAfterPowerLoss();
@@ -317,19 +459,10 @@ class RunShippingTest extends RunTestBase {
   @Test
   void importsNothingOfADamagedPageOrOnAFailingDisk() throws IOException {
     List<RunPage> pages = readPages();
-    pages.get(0).values()[100] ^= 1;
-    var reversedEntries = new ArrayList<>(pages.get(1).entries());
-    Collections.reverse(reversedEntries);
-
-    assertThat(fixture.loop.await(startImport(pages.get(0))).cardinality()).isZero();
-    assertThat(
-            fixture
-                .loop
-                .await(startImport(new RunPage(reversedEntries, pages.get(1).values(), null)))
-                .cardinality())
-        .isZero();
+    pages.get(0).content()[100] ^= 1;
+    assertThatThrownBy(() -> importPage(pages.get(0))).hasMessageContaining("checksum");
     fixture.disk.isFull = true;
-    assertThat(fixture.loop.await(startImport(pages.get(2))).cardinality()).isZero();
+    assertThat(importPage(pages.get(2)).importedCount()).isZero();
     fixture.disk.isFull = false;
 
     shipRuns();
@@ -344,11 +477,14 @@ class RunShippingTest extends RunTestBase {
     Files.write(file, content);
     RunPage page = readPages().get(0);
 
-    BitSet imported = fixture.loop.await(startImport(page));
+    List<KeyEntry> remaining = importPage(page).remaining();
 
-    assertThat(imported.nextSetBit(0)).isPositive();
-    imported.stream()
-        .mapToObj(page.entries()::get)
+    assertThat(remaining)
+        .contains(listEntries(page).get(0))
+        .noneMatch(entry -> entry.state().isLoaded())
+        .hasSizeLessThan(page.entryCount());
+    listEntries(page).stream()
+        .filter(entry -> !remaining.contains(entry))
         .forEach(entry -> assertThat(fixture.read(0, entry.key())).isEqualTo(entry.state()));
   }
 
@@ -394,7 +530,7 @@ class RunShippingTest extends RunTestBase {
     CompletableFuture<Void> release = blockThreads(fixture.store.resources.checkpointThread, 1);
     try {
       List<Integer> importedCounts =
-          pages.stream().map(page -> fixture.loop.await(startImport(page)).cardinality()).toList();
+          pages.stream().map(page -> importPage(page).importedCount()).toList();
 
       assertThat(importedCounts.get(0)).isPositive();
       assertThat(importedCounts).last().isEqualTo(0);
@@ -407,15 +543,15 @@ class RunShippingTest extends RunTestBase {
 
   @Test
   void importsLeaveFlushesRoomBelowTheLimitOfUnmergedRuns() {
-    RunPage page = readPages().get(0);
-    LogStore store = fixture.store;
-    var imports = new ArrayList<CompletableFuture<BitSet>>();
     for (int i = 0; i < 300; i++) {
-      var indexes = new BitSet();
-      indexes.set(i);
-      imports.add(fixture.loop.start(() -> store.getRuns().importPage(0, page, indexes)));
+      int reportIndex = 1_000 + i;
+      List<KeyEntry> entries =
+          IntStream.range(0, VEHICLE_COUNT)
+              .mapToObj(id -> new KeyEntry(getReportKey(id, reportIndex), createReport(id, 0)))
+              .toList();
+      importPage(PageWriter.packEntries(entries));
     }
-    imports.forEach(fixture.loop::await);
+
     assertThat(listRuns()).hasSizeBetween(128, 255);
 
     flushReports(1, 1);

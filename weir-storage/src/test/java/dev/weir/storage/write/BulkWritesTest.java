@@ -18,6 +18,7 @@ import dev.weir.storage.StoreTestBase;
 import dev.weir.storage.Writes;
 import dev.weir.storage.index.Rows;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.state.KeyIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -291,7 +292,9 @@ class BulkWritesTest extends StoreTestBase {
         IntStream.range(0, 300).mapToObj(i -> new KeyEntry(getKey(i), KeyState.EMPTY)).toList();
     waitUntil(() -> !fixture.store.resources.filters.needsRebuild());
 
-    BitSet absentIndexes = fixture.loop.get(() -> fixture.store.findAbsentKeys(0, entries));
+    BitSet absentIndexes =
+        fixture.loop.get(
+            () -> fixture.store.index.findAbsentKeys(KeyIndex.listPartitionKeys(0, entries)));
 
     assertThat(absentIndexes.stream()).hasSizeGreaterThan(90).allMatch(index -> index >= 200);
   }

@@ -4,7 +4,6 @@ import static dev.weir.core.replication.pull.PullProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.PullProtocol.FetchPartRequest;
-import dev.weir.core.replication.pull.PullProtocol.KeysRequest;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.runtime.Futures;
@@ -16,6 +15,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.PurgeRule;
 import dev.weir.core.store.RunPage;
+import dev.weir.core.store.RunStore;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
@@ -24,7 +24,6 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyTransfer;
 import dev.weir.core.version.PartRequest;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -154,7 +153,7 @@ final class EntryFetcher {
     }
   }
 
-  private CompletableFuture<List<KeyEntry>> findMissing(
+  CompletableFuture<List<KeyEntry>> findMissing(
       Target target, List<KeyEntry> entries, BiConsumer<KeyEntry, KeyState> observer) {
     List<KeyEntry> missing = new ArrayList<>();
     return visitLocalStates(
@@ -259,29 +258,38 @@ final class EntryFetcher {
     }
     long costBytes = computeCost(batch);
     var request =
-        new KeysRequest(target.partitionIndex(), target.workClass(), costBytes, listKeys(batch));
+        new PageRequest(
+            target.partitionIndex(),
+            target.workClass(),
+            new PageRequest.KeyEntries(listKeys(batch)),
+            null,
+            costBytes);
     return target
         .source()
         .callInWindow(
-            fetchMethods.keys(),
+            fetchMethods.page(),
             request,
             costBytes,
-            states -> {
-              int stateCount = states.size();
-              target.source().checkStateCount(stateCount, 0, batch.size());
-              List<KeyEntry> deltas = new ArrayList<>();
-              for (int i = 0; i < stateCount; i++) {
-                if (!states.get(i).isEmpty()) {
-                  deltas.add(new KeyEntry(batch.get(i).key(), states.get(i)));
-                }
-              }
-              return applyEntries(target, deltas).thenApply(result -> stateCount);
+            response -> {
+              target.source().checkStateCount(response.keyCount(), 0, batch.size());
+              return importPage(target, response.requirePage())
+                  .thenCompose(imported -> applyFetched(target, imported.remaining()))
+                  .thenApply(result -> response.keyCount());
             })
         .thenCompose(
             count ->
                 count > 0
                     ? CompletableFuture.completedFuture(count)
                     : fetchInParts(target, batch.get(0)));
+  }
+
+  private CompletableFuture<Void> applyFetched(Target target, List<KeyEntry> deltas) {
+    if (!deltas.stream().allMatch(delta -> delta.state().isLoaded())) {
+      throw new StoreException(
+          "the node has no memory for the fetched values of partitionIndex="
+              + target.partitionIndex());
+    }
+    return applyEntries(target, deltas);
   }
 
   /** Fetches only those values of one key that this node lacks. Returns 1, the entry count. */
@@ -309,6 +317,7 @@ final class EntryFetcher {
             ValueBudget.MAX_PART_BYTES,
             part -> {
               KeyState delta = transfer.acceptPart(part);
+              context.counters().bytesReceived += delta.getValueBytes();
               return applyEntries(
                   target,
                   delta.isEmpty() ? List.of() : List.of(new KeyEntry(request.key(), delta)));
@@ -321,9 +330,6 @@ final class EntryFetcher {
       return CompletableFuture.completedFuture(null);
     }
     checkSourceIsMember(target);
-    for (KeyEntry delta : deltas) {
-      context.counters().bytesReceived += delta.state().getValueBytes();
-    }
     long oldestMs = findOldestTimeMs(deltas);
     long costBytes = computeCost(deltas);
     int keyCount = deltas.size(); // A step that waits for the scheduler must not retain the values.
@@ -333,33 +339,30 @@ final class EntryFetcher {
   }
 
   /**
-   * Stores those entries at {@code indexes} that need no merge, with the page's blocks.
+   * Stores those entries of {@code page} that need no merge, with the page's blocks.
    *
-   * @return the indexes of the stored entries, once they are durable
+   * @return the result, once they are durable
    */
-  CompletableFuture<BitSet> importEntries(Target target, RunPage page, BitSet indexes) {
+  CompletableFuture<RunStore.ImportResult> importPage(Target target, RunPage page) {
+    if (page.entryCount() == 0) {
+      return CompletableFuture.completedFuture(
+          new RunStore.ImportResult(0, Long.MAX_VALUE, List.of()));
+    }
     checkSourceIsMember(target);
     int partitionIndex = target.partitionIndex();
-
     long dueTimeMs =
         Math.max(store.getWatermarkMs(partitionIndex), store.getPurgeTimeMs(partitionIndex));
-    var selectedIndexes = new BitSet();
-    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
-      KeyState state = page.entries().get(i).state();
-      if (state.getCollectionTimeMs() > dueTimeMs) {
-        selectedIndexes.set(i);
-      }
-    }
-    context.counters().bytesReceived += page.values().length;
-    CompletableFuture<BitSet> durable =
-        store.getRuns().importPage(partitionIndex, page, selectedIndexes);
-    return chargeStorage(target, page.getCostBytes(), durable)
+    context.counters().bytesReceived += page.valueBytes();
+    return chargeStorage(
+            target,
+            page.getCostBytes(),
+            store
+                .getRuns()
+                .importPage(partitionIndex, page, state -> state.getCollectionTimeMs() > dueTimeMs))
         .thenApply(
-            importedIndexes -> {
-              List<KeyEntry> imported =
-                  importedIndexes.stream().mapToObj(page.entries()::get).toList();
-              recordRepair(partitionIndex, imported.size(), findOldestTimeMs(imported));
-              return importedIndexes;
+            result -> {
+              recordRepair(partitionIndex, result.importedCount(), result.oldestStampMs());
+              return result;
             });
   }
 

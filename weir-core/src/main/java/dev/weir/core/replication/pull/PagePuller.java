@@ -1,44 +1,57 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
+import dev.weir.core.replication.pull.PullProtocol.Description;
+import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ScanPage;
+import dev.weir.core.store.RunPage;
+import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists pages of one session's source, and stores what this node lacks of them.
+ * Streams the pages of one pass from a session's source, and stores what this node lacks of them.
+ * The source's runs come first, and then its other keys. A page has values where this node lacks
+ * much. Elsewhere it has metadata, and a second request fetches the missing keys.
  *
- * <p>A new copy receives the current writes, so it lacks exactly the older ones. When a page shows
- * that, later requests ask for the values up to that age together with their listing. A wrong
- * prediction costs one page of values or one more request (journal/bulk-fill.md).
+ * <p>Invariant: once a run is pulled, this node holds or has replaced each of its entries in the
+ * ranges that is still live at the source. The scan of the ranges then skips the run.
  *
- * <p>Deletes come with their listing. So a pull whose values a low disk refuses can go on listing,
- * and then fails in {@link #finishPull}.
+ * <p>Deletes come with their metadata. So a pull whose values a low disk refuses can go on without
+ * them, and fails at its end.
  *
  * <p>Thread ownership: the event loop.
  */
 final class PagePuller {
-  /** Fewer keys predict nothing about the next page. */
-  private static final int MIN_SAMPLE_KEY_COUNT = 32;
+  private static final long MIN_PAGE_BYTES = 32 << 10;
+
+  /** Fewer keys are not worth a stream of their own. */
+  private static final long MIN_STREAM_KEY_COUNT = 2_048;
+
+  /** A stream stops asking for values after a page in which fewer keys were missing. */
+  private static final int MAX_ENTRIES_PER_MISSING_KEY = 8;
+
+  private record Comparison(List<ScanRange> ranges, MissingVersions missing) {}
 
   private final PullSession session;
   private final EntryFetcher.Target target;
   private final EntryFetcher fetcher;
   private final BiConsumer<KeyEntry, KeyState> observer;
   private final UnreadableBlocks unreadable = new UnreadableBlocks();
-  private long valuesBeforeMs;
+  private final Set<Long> pulledRunIds = new TreeSet<>();
   private @Nullable StoreException refusal;
 
-  /** {@code observer} receives each listed entry with the local state before the fetch. */
+  /** {@code observer} receives at least each entry that differs from its local state, with that. */
   PagePuller(PullSession session, EntryFetcher fetcher, BiConsumer<KeyEntry, KeyState> observer) {
     this.session = session;
     this.target = session.target;
@@ -46,36 +59,221 @@ final class PagePuller {
     this.observer = observer;
   }
 
-  /** Completes as {@link EntryFetcher#fetchMissing} does, unless {@link #finishPull} throws. */
-  CompletableFuture<ScanPage> pullPage(
-      ScanRange range, byte @Nullable [] cursor, Set<Long> skippedRunIds) {
-    if (refusal != null || fetcher.isBackingOff()) {
-      valuesBeforeMs = 0;
-    }
-    long valueCostBytes = valuesBeforeMs > 0 ? target.source().getBatchBytes() : 0;
-    var request =
-        new ScanRequest(
-            target.partitionIndex(),
-            target.workClass(),
-            range,
-            cursor,
-            valuesBeforeMs,
-            valueCostBytes,
-            skippedRunIds);
-    List<KeyEntry> unloaded = new ArrayList<>();
-    return target
-        .source()
-        .callInWindow(
-            PullProtocol.SCAN,
-            request,
-            ScanRange.PAGE_COST_BYTES + valueCostBytes,
-            page ->
-                deferRefusal(storeLoadedEntries(page.entries(), unloaded))
-                    .thenApply(stored -> page))
+  /**
+   * Completes as {@link EntryFetcher#fetchMissing} does, for the source's keys in some ranges.
+   *
+   * @param findRanges returns the sorted ranges in which the local tree differs from {@code source}
+   */
+  CompletableFuture<Void> pullRanges(
+      Description source, Function<HashTree, List<ScanRange>> findRanges) {
+    Supplier<CompletableFuture<Comparison>> compare =
+        () ->
+            session.readLocalTree(
+                tree ->
+                    new Comparison(
+                        findRanges.apply(tree), new MissingVersions(source.buckets(), tree)));
+    return compare
+        .get()
         .thenCompose(
-            page ->
-                deferRefusal(fetcher.fetchEntries(target, refusal == null ? unloaded : List.of()))
-                    .thenApply(stored -> page));
+            first -> {
+              session.setRemainingKeyCount(countKeys(first.ranges()));
+              List<RunSummary> runs =
+                  source.runs().stream()
+                      .filter(run -> isWorthReading(run, first, source.keyCount()))
+                      .toList();
+              return runs.isEmpty()
+                  ? CompletableFuture.completedFuture(first)
+                  : Futures.forEachItem(
+                          session.context.loop(),
+                          runs,
+                          ScanRange.PARALLEL_RANGE_COUNT,
+                          run -> pullRun(run, first))
+                      .thenCompose(pulled -> compare.get());
+            })
+        .thenCompose(last -> scanRanges(last.ranges(), last.missing().getValueRanges()))
+        .thenRun(this::checkComplete);
+  }
+
+  private static long countKeys(List<ScanRange> ranges) {
+    return ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
+  }
+
+  /** A scan by key hash reads only its ranges of a run, and a page request reads all of it. */
+  private static boolean isWorthReading(
+      RunSummary run, Comparison comparison, long sourceKeyCount) {
+    List<ScanRange> ranges = comparison.ranges();
+    return !ranges.isEmpty() && ranges.get(0).dimension() == ScanRange.Dimension.KEY_HASH
+        ? comparison.missing().lacksMuchOf(run) || countKeys(ranges) > sourceKeyCount / 4
+        : ranges.stream()
+            .anyMatch(
+                range -> range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
+  }
+
+  /** A low disk takes only the values that it lacks. */
+  private boolean acceptsValues() {
+    return refusal == null
+        && !fetcher.isBackingOff()
+        && !session.context.store().getStatus().diskLow();
+  }
+
+  /** A run that the source has merged or cannot read is left to the scan. */
+  private CompletableFuture<Void> pullRun(RunSummary run, Comparison comparison) {
+    pulledRunIds.add(run.id()); // The scan starts only once every run's stream has ended.
+    return new PageStream(
+            comparison.missing().lacksMuchOf(run),
+            includesValues ->
+                new PageRequest.RunEntries(run.id(), comparison.ranges(), includesValues),
+            run.costBytes(),
+            (run.entryCount() + 1L) * RunPage.ENTRY_COST_BYTES)
+        .pullPages();
+  }
+
+  private CompletableFuture<Void> scanRanges(List<ScanRange> ranges, List<ScanRange> valueRanges) {
+    long streamCount =
+        Math.min(ScanRange.PARALLEL_RANGE_COUNT, countKeys(ranges) / MIN_STREAM_KEY_COUNT + 1);
+    return Futures.forEachItem(
+        session.context.loop(),
+        Futures.splitList(
+            ranges, (int) Math.max(1, (ranges.size() + streamCount - 1) / streamCount)),
+        ScanRange.PARALLEL_RANGE_COUNT,
+        part -> unreadable.deferFailure(createScan(part, valueRanges).pullPages()));
+  }
+
+  private PageStream createScan(List<ScanRange> ranges, List<ScanRange> valueRanges) {
+    long metadataBytes =
+        countKeys(ranges) * PullProtocol.estimateKeyBytes(/* includesValues= */ false);
+    long valueCount = Math.min(countKeys(ranges), countKeys(valueRanges));
+    return new PageStream(
+        !valueRanges.isEmpty(),
+        includesValues ->
+            new PageRequest.RangeEntries(
+                ranges, includesValues ? valueRanges : List.of(), List.copyOf(pulledRunIds)),
+        metadataBytes + valueCount * PullProtocol.estimateKeyBytes(/* includesValues= */ true),
+        metadataBytes);
+  }
+
+  /**
+   * The pages of one selection. Each is requested when its predecessor has arrived, and the one
+   * before that is finished. It holds credits from its request until its values are durable.
+   */
+  private final class PageStream {
+    private final Function<Boolean, PageRequest.Selection> selections;
+    private final long expectedBytes;
+    private final long expectedMetadataBytes;
+    private boolean needsValues;
+    private byte @Nullable [] nextCursor;
+    private CompletableFuture<Void> lastPage = CompletableFuture.completedFuture(null);
+
+    /** {@code selections} takes whether to include values. */
+    PageStream(
+        boolean needsValues,
+        Function<Boolean, PageRequest.Selection> selections,
+        long expectedBytes,
+        long expectedMetadataBytes) {
+      this.needsValues = needsValues;
+      this.selections = selections;
+      this.expectedBytes = expectedBytes;
+      this.expectedMetadataBytes = expectedMetadataBytes;
+    }
+
+    CompletableFuture<Void> pullPages() {
+      return Futures.repeatUntilDone(session.context.loop(), this::startPage)
+          .thenCompose(unused -> lastPage);
+    }
+
+    /** Returns whether it was the last page, once the next may start. */
+    private CompletableFuture<Boolean> startPage() {
+      byte[] cursor = nextCursor;
+      nextCursor = null;
+      var arrival = new CompletableFuture<Void>();
+      CompletableFuture<Void> previousPage = lastPage;
+      lastPage = session.runPage(() -> pullPage(cursor, arrival));
+      Futures.detachFuture(session.context.loop(), lastPage);
+      return CompletableFuture.allOf(previousPage, CompletableFuture.anyOf(arrival, lastPage))
+          .thenApply(unused -> nextCursor == null);
+    }
+
+    private CompletableFuture<Void> pullPage(
+        byte @Nullable [] cursor, CompletableFuture<Void> arrival) {
+      boolean includesValues = needsValues && acceptsValues();
+      long maxBytes =
+          Math.min(
+              Math.max(MIN_PAGE_BYTES, includesValues ? expectedBytes : expectedMetadataBytes),
+              target.source().getPageBytes());
+      var request =
+          new PageRequest(
+              target.partitionIndex(),
+              target.workClass(),
+              selections.apply(includesValues),
+              cursor,
+              maxBytes);
+      return target
+          .source()
+          .callInWindow(
+              includesValues ? PullProtocol.FETCH : PullProtocol.SCAN,
+              request,
+              maxBytes,
+              response -> {
+                session.checkLocalState();
+                if (response.page() == null
+                    && request.selection() instanceof PageRequest.RunEntries run) {
+                  pulledRunIds.remove(run.runId());
+                  return CompletableFuture.completedFuture(List.<KeyEntry>of());
+                }
+                unreadable.recordError(response.readError());
+                nextCursor = response.requirePage().nextCursor();
+                arrival.complete(null);
+                return storePage(response.requirePage());
+              })
+          .thenCompose(unloaded -> forEachPart(unloaded, PagePuller.this::fetchEntries));
+    }
+
+    /** Returns the missing entries that came without their values. */
+    private CompletableFuture<List<KeyEntry>> storePage(RunPage page) {
+      List<KeyEntry> missing = new ArrayList<>();
+      return fetcher
+          .importPage(target, page)
+          .thenCompose(
+              imported ->
+                  forEachPart(imported.remaining(), part -> mergeLoadedEntries(part, missing))
+                      .thenApply(
+                          merged -> {
+                            session.recordProgress(page.entryCount());
+                            // Another pull may have brought the keys since the comparison.
+                            needsValues &=
+                                imported.importedCount() + missing.size()
+                                    >= page.entryCount() / MAX_ENTRIES_PER_MISSING_KEY;
+                            missing.removeIf(entry -> entry.state().isLoaded());
+                            return missing;
+                          }));
+    }
+  }
+
+  private CompletableFuture<Void> forEachPart(
+      List<KeyEntry> entries, Function<List<KeyEntry>, CompletableFuture<Void>> action) {
+    return Futures.forEachItem(
+        session.context.loop(),
+        EntryFetcher.splitIntoPages(entries),
+        ScanRange.PARALLEL_RANGE_COUNT,
+        part -> deferRefusal(action.apply(part)));
+  }
+
+  /** Adds the missing ones of {@code entries} to {@code missing}. */
+  private CompletableFuture<Void> mergeLoadedEntries(
+      List<KeyEntry> entries, List<KeyEntry> missing) {
+    return fetcher
+        .findMissing(target, entries, observer)
+        .thenCompose(
+            found -> {
+              session.checkLocalState();
+              missing.addAll(found);
+              return fetcher.applyEntries(
+                  target, found.stream().filter(entry -> entry.state().isLoaded()).toList());
+            });
+  }
+
+  private CompletableFuture<Void> fetchEntries(List<KeyEntry> entries) {
+    return fetcher.fetchEntries(target, refusal == null ? entries : List.of());
   }
 
   private CompletableFuture<Void> deferRefusal(CompletableFuture<Void> storage) {
@@ -92,77 +290,12 @@ final class PagePuller {
             });
   }
 
-  /** Throws if the store has refused a part of any page, or a value was unreadable. */
-  void finishPull() {
+  /** Throws if the store has refused a part of any page, or a block was unreadable. */
+  private void checkComplete() {
     if (refusal != null) {
       fetcher.refusedListings.recordListing(target, session.startNanos);
       throw refusal;
     }
     unreadable.checkComplete();
-  }
-
-  /**
-   * Adds the missing entries that came without their values to {@code unloaded}. The values of keys
-   * that need no lookup are stored in this task.
-   */
-  private CompletableFuture<Void> storeLoadedEntries(
-      List<KeyEntry> entries, List<KeyEntry> unloaded) {
-    session.checkLocalState();
-    BitSet absentIndexes =
-        valuesBeforeMs > 0
-            ? session.context.store().findAbsentKeys(target.partitionIndex(), entries)
-            : new BitSet();
-    var absent = new Comparison(unloaded);
-    List<KeyEntry> unknown = new ArrayList<>();
-    for (int i = 0; i < entries.size(); i++) {
-      if (absentIndexes.get(i)) {
-        absent.compareEntry(entries.get(i), KeyState.EMPTY);
-      } else {
-        unknown.add(entries.get(i));
-      }
-    }
-    var others = new Comparison(unloaded);
-    return CompletableFuture.allOf(
-        fetcher.applyEntries(target, absent.loaded),
-        fetcher
-            .visitLocalStates(target, unknown, others::compareEntry)
-            .thenCompose(
-                visited -> {
-                  predictMissingKeys(
-                      entries, Math.min(absent.oldestPresentMs, others.oldestPresentMs));
-                  return fetcher.applyEntries(target, others.loaded);
-                }));
-  }
-
-  /** Sorts listed entries into the missing ones with and without values, and the present ones. */
-  private final class Comparison {
-    final List<KeyEntry> loaded = new ArrayList<>();
-    final List<KeyEntry> unloaded;
-    long oldestPresentMs = Long.MAX_VALUE;
-
-    Comparison(List<KeyEntry> unloaded) {
-      this.unloaded = unloaded;
-    }
-
-    void compareEntry(KeyEntry entry, KeyState local) {
-      observer.accept(entry, local);
-      if (fetcher.isMissing(target, entry, local)) {
-        (entry.state().isLoaded() ? loaded : unloaded).add(entry);
-      } else {
-        oldestPresentMs =
-            Math.min(oldestPresentMs, PullProtocol.getLatestTimestampMs(entry.state()));
-      }
-    }
-  }
-
-  private void predictMissingKeys(List<KeyEntry> entries, long oldestPresentMs) {
-    if (entries.size() >= MIN_SAMPLE_KEY_COUNT) {
-      long olderCount =
-          entries.stream()
-              .filter(entry -> PullProtocol.getLatestTimestampMs(entry.state()) < oldestPresentMs)
-              .limit(MIN_SAMPLE_KEY_COUNT)
-              .count();
-      valuesBeforeMs = olderCount >= MIN_SAMPLE_KEY_COUNT ? oldestPresentMs : 0;
-    }
   }
 }

@@ -9,9 +9,7 @@ import dev.weir.core.net.StampRule;
 import dev.weir.core.net.TrafficClass;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.RunPage;
 import dev.weir.core.store.RunSummary;
-import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.tree.BucketDigest;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
@@ -22,9 +20,6 @@ import dev.weir.core.version.Version;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +55,9 @@ final class PullProtocol {
   record OverwriteMark(long treeId, long sequence) {}
 
   /**
-   * Holds either {@code buckets} or {@code leaves}; the other is empty.
+   * By write time, it has the requested buckets and no leaves. By key hash, it has all of both.
    *
+   * @param runs those that may have a key in {@code buckets}
    * @param oldDigest with buckets: {@link HashTree#computeDigestBefore} the higher watermark, or
    *     null if it has gained nothing after the cursor
    */
@@ -71,36 +67,13 @@ final class PullProtocol {
       long overwriteSequence,
       long keyCount,
       List<BucketDigest> buckets,
+      List<RunSummary> runs,
       @Nullable Long oldDigest,
       long[] leaves) {
     OverwriteMark getMark() {
       return new OverwriteMark(end.treeId(), overwriteSequence);
     }
   }
-
-  /**
-   * Asks for a page of metadata. The entries whose versions are all stamped before {@code
-   * valuesBeforeMs} come with their values, as long as their transfer cost fits {@code
-   * valueCostBytes}.
-   */
-  record ScanRequest(
-      int partitionIndex,
-      WorkClass workClass,
-      ScanRange range,
-      byte @Nullable [] cursor,
-      long valuesBeforeMs,
-      long valueCostBytes,
-      Set<Long> skippedRunIds) {}
-
-  /** {@code buckets} are all those of the source's tree, also below its watermark. */
-  record RunListing(List<RunSummary> runs, List<BucketDigest> buckets) {}
-
-  record RunPageRequest(
-      int partitionIndex,
-      WorkClass workClass,
-      long runId,
-      byte @Nullable [] cursor,
-      long maxBytes) {}
 
   /** Ends a pass. With a {@code mark} it asks for the keys overwritten since then. */
   record FinishRequest(int partitionIndex, @Nullable OverwriteMark mark) {}
@@ -118,16 +91,9 @@ final class PullProtocol {
   /** {@code deltas} have their values. */
   record SkippedPage(int partitionIndex, List<KeyEntry> deltas) {}
 
-  static final long MAX_RUN_PAGE_BYTES = 1 << 20;
+  static final long MAX_PAGE_BYTES = 1 << 20;
 
-  /** Added to a scan's dimension. Runs are pulled only once every member is upgraded. */
-  private static final int SKIPPED_RUNS_FLAG = 2;
-
-  private static final Codec<List<Long>> RUN_IDS =
-      Codec.listOf(Codec.of((id, output) -> Wire.writeVarLong(output, id), Wire::readVarLong));
   private static final Codec<List<RunSummary>> RUNS = Codec.listOf(RunSummary.CODEC);
-  private static final Codec<List<KeyEntry>> RUN_ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
-
   private static final WorkClass[] WORK_CLASSES = WorkClass.values();
   private static final ScanRange.Dimension[] DIMENSIONS = ScanRange.Dimension.values();
   private static final Codec<SourceState> STATE =
@@ -156,17 +122,7 @@ final class PullProtocol {
           input -> new OverwriteMark(input.readLong(), input.readLong()));
   private static final Codec<List<Key>> KEYS = Codec.listOf(Key.CODEC);
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
-  private static final Codec<List<KeyEntry>> ENTRIES =
-      Codec.listOf(
-          Codec.of(
-              (entry, output) -> {
-                boolean isLoaded = entry.state().isLoaded();
-                getEntryCodec(isLoaded).encode(entry, output.writeBoolean(isLoaded));
-              },
-              input -> getEntryCodec(input.readBoolean()).decode(input)));
   private static final Codec<List<KeyState>> METADATA = Codec.listOf(KeyStateCodec.METADATA);
-
-  private static final Codec<List<KeyState>> VALUES = Codec.listOf(KeyStateCodec.WITH_VALUES);
 
   private static final Codec<KeysRequest> KEYS_REQUEST =
       Codec.of(
@@ -210,26 +166,10 @@ final class PullProtocol {
                       PullCursor.CODEC.decode(input))),
           Codec.of(PullProtocol::writeDescription, PullProtocol::readDescription));
 
-  static final RpcMethod<ScanRequest, ScanPage> SCAN =
+  /** For pages of metadata. */
+  static final RpcMethod<PageRequest, PageRequest.Response> SCAN =
       createMethod(
-          51,
-          "repair.scan",
-          MessageSafety.REPAIR,
-          Codec.of(PullProtocol::writeScanRequest, PullProtocol::readScanRequest),
-          Codec.of(
-              (page, output) -> {
-                ENTRIES.encode(page.entries(), output);
-                writeCursor(page.nextCursor(), output);
-                output.writeBoolean(page.readError() != null);
-                if (page.readError() != null) {
-                  Wire.writeString(output, page.readError());
-                }
-              },
-              input ->
-                  new ScanPage(
-                      ENTRIES.decode(input),
-                      readCursor(input),
-                      input.readBoolean() ? Wire.readString(input) : null)));
+          51, "repair.scan", MessageSafety.REPAIR, PageRequest.CODEC, PageRequest.Response.CODEC);
 
   static final RpcMethod<FinishRequest, FinishResponse> FINISH =
       createMethod(
@@ -274,16 +214,12 @@ final class PullProtocol {
               },
               input -> new LookupResponse(STATE.decode(input), METADATA.decode(input))));
 
-  /**
-   * Answers with the states of a prefix of the keys: at most the cost, or else the first state. The
-   * prefix is empty if that state needs {@link #FETCH_PART}.
-   */
-  /** The source must learn of a hidden pause before it sends a value that it stamped after it. */
   private static final MessageSafety FETCH_SAFETY =
       new MessageSafety(AddressRule.RECORDED_BOTH, StampRule.EXEMPT);
 
-  static final RpcMethod<KeysRequest, List<KeyState>> FETCH =
-      createMethod(54, "repair.fetch", FETCH_SAFETY, KEYS_REQUEST, VALUES);
+  /** For pages with values. */
+  static final RpcMethod<PageRequest, PageRequest.Response> FETCH =
+      createMethod(54, "repair.fetch", FETCH_SAFETY, PageRequest.CODEC, PageRequest.Response.CODEC);
 
   static final RpcMethod<FetchPartRequest, KeyState> FETCH_PART =
       createMethod(
@@ -305,57 +241,14 @@ final class PullProtocol {
 
   /** The methods that fetch values from one kind of source. */
   record FetchMethods(
-      RpcMethod<KeysRequest, List<KeyState>> keys, RpcMethod<FetchPartRequest, KeyState> part) {}
+      RpcMethod<PageRequest, PageRequest.Response> page,
+      RpcMethod<FetchPartRequest, KeyState> part) {}
 
   static final FetchMethods MEMBER_FETCH = new FetchMethods(FETCH, FETCH_PART);
 
   /** They have their own ids, so that no displaced process answers a fetch from a member. */
   static final FetchMethods DISPLACED_FETCH =
       new FetchMethods(createDisplacedMethod(71, FETCH), createDisplacedMethod(72, FETCH_PART));
-
-  /** Takes the partition index. */
-  static final RpcMethod<Integer, RunListing> LIST_RUNS =
-      createMethod(
-          58,
-          "repair.list_runs",
-          MessageSafety.REPAIR,
-          Codec.of(
-              (partitionIndex, output) -> Wire.writeVarLong(output, partitionIndex),
-              Wire::readVarInt),
-          Codec.of(
-              (listing, output) -> {
-                RUNS.encode(listing.runs(), output);
-                BUCKETS.encode(listing.buckets(), output);
-              },
-              input -> new RunListing(RUNS.decode(input), BUCKETS.decode(input))));
-
-  /** Answers with no page if the source no longer has the run, or cannot read it. */
-  static final RpcMethod<RunPageRequest, Optional<RunPage>> FETCH_RUN_PAGE =
-      createMethod(
-          59,
-          "repair.fetch_run_page",
-          FETCH_SAFETY,
-          Codec.of(
-              (request, output) -> {
-                Wire.writeVarLong(output, request.partitionIndex());
-                Wire.writeVarLong(output, request.workClass().ordinal());
-                Wire.writeVarLong(output, request.runId());
-                writeCursor(request.cursor(), output);
-                Wire.writeVarLong(output, request.maxBytes());
-              },
-              input ->
-                  new RunPageRequest(
-                      Wire.readVarInt(input),
-                      Wire.readEnum(input, WORK_CLASSES),
-                      Wire.readVarLong(input),
-                      readCursor(input),
-                      Wire.readVarLong(input))),
-          Codec.of(
-              (response, output) -> {
-                output.writeBoolean(response.isPresent());
-                response.ifPresent(page -> writeRunPage(page, output));
-              },
-              input -> input.readBoolean() ? Optional.of(readRunPage(input)) : Optional.empty()));
 
   private static final Codec<List<KeyEntry>> DELTAS = Codec.listOf(KeyEntry.VALUES_CODEC);
 
@@ -380,6 +273,11 @@ final class PullProtocol {
     return METADATA_COST_BYTES + key.getBytes().length + state.getCostBytes();
   }
 
+  /** Returns the transfer cost that a page reserves for a key of unknown size. */
+  static long estimateKeyBytes(boolean includesValues) {
+    return includesValues ? 1_280 : 2 * METADATA_COST_BYTES;
+  }
+
   /** Returns 0 for a state without versions. */
   static long getLatestTimestampMs(KeyState state) {
     long latestMs = 0;
@@ -387,10 +285,6 @@ final class PullProtocol {
       latestMs = Math.max(latestMs, version.timestampMs());
     }
     return latestMs;
-  }
-
-  private static Codec<KeyEntry> getEntryCodec(boolean isLoaded) {
-    return isLoaded ? KeyEntry.VALUES_CODEC : KeyEntry.METADATA_CODEC;
   }
 
   private static <Q, R> RpcMethod<Q, R> createMethod(
@@ -420,67 +314,13 @@ final class PullProtocol {
         method.responseCodec());
   }
 
-  private static void writeScanRequest(ScanRequest request, ByteBuf output) {
-    Wire.writeVarLong(output, request.partitionIndex());
-    Wire.writeVarLong(output, request.workClass().ordinal());
-    boolean skipsRuns = !request.skippedRunIds().isEmpty();
-    Wire.writeVarLong(
-        output, request.range().dimension().ordinal() | (skipsRuns ? SKIPPED_RUNS_FLAG : 0));
-    output.writeLong(request.range().first()).writeLong(request.range().last());
-    Wire.writeVarLong(output, request.range().expectedKeyCount());
-    writeCursor(request.cursor(), output);
-    Wire.writeVarLong(output, request.valuesBeforeMs());
-    Wire.writeVarLong(output, request.valueCostBytes());
-    if (skipsRuns) {
-      RUN_IDS.encode(request.skippedRunIds().stream().sorted().toList(), output);
-    }
-  }
-
-  private static ScanRequest readScanRequest(ByteBuf input) {
-    int partitionIndex = Wire.readVarInt(input);
-    WorkClass workClass = Wire.readEnum(input, WORK_CLASSES);
-    int flags = Wire.readVarInt(input);
-    return new ScanRequest(
-        partitionIndex,
-        workClass,
-        new ScanRange(
-            DIMENSIONS[Objects.checkIndex(flags & ~SKIPPED_RUNS_FLAG, DIMENSIONS.length)],
-            input.readLong(),
-            input.readLong(),
-            Wire.readVarLong(input)),
-        readCursor(input),
-        Wire.readVarLong(input),
-        Wire.readVarLong(input),
-        (flags & SKIPPED_RUNS_FLAG) == 0 ? Set.of() : Set.copyOf(RUN_IDS.decode(input)));
-  }
-
-  private static void writeRunPage(RunPage page, ByteBuf output) {
-    RUN_ENTRIES.encode(page.entries(), output);
-    Wire.writeBytes(output, page.values());
-    writeCursor(page.nextCursor(), output);
-  }
-
-  private static RunPage readRunPage(ByteBuf input) {
-    return new RunPage(RUN_ENTRIES.decode(input), Wire.readBytes(input), readCursor(input));
-  }
-
-  private static void writeCursor(byte @Nullable [] cursor, ByteBuf output) {
-    output.writeBoolean(cursor != null);
-    if (cursor != null) {
-      Wire.writeBytes(output, cursor);
-    }
-  }
-
-  private static byte @Nullable [] readCursor(ByteBuf input) {
-    return input.readBoolean() ? Wire.readBytes(input) : null;
-  }
-
   private static void writeDescription(Description description, ByteBuf output) {
     STATE.encode(description.state(), output);
     PullCursor.CODEC.encode(description.end(), output);
     Wire.writeVarLong(output, description.overwriteSequence());
     Wire.writeVarLong(output, description.keyCount());
     BUCKETS.encode(description.buckets(), output);
+    RUNS.encode(description.runs(), output);
     Long oldDigest = description.oldDigest();
     output.writeBoolean(oldDigest != null);
     if (oldDigest != null) {
@@ -497,6 +337,7 @@ final class PullProtocol {
         Wire.readVarLong(input),
         Wire.readVarLong(input),
         BUCKETS.decode(input),
+        RUNS.decode(input),
         input.readBoolean() ? input.readLong() : null,
         LongStream.generate(input::readLong)
             .limit(input.readBoolean() ? HashTree.LEAF_COUNT : 0)

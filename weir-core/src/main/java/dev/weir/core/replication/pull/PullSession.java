@@ -5,19 +5,13 @@ import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FinishRequest;
 import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
 import dev.weir.core.replication.pull.PullProtocol.OverwriteMark;
-import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
 import dev.weir.core.replication.pull.PullProtocol.SourceState;
 import dev.weir.core.replication.scheduler.WorkClass;
-import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.tree.HashTree;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the event loop.
  */
 final class PullSession {
-  /** Processes one page of entries. */
-  interface PageHandler extends Function<List<KeyEntry>, CompletableFuture<Void>> {}
-
-  private interface PageReader
-      extends BiFunction<ScanRange, byte @Nullable [], CompletableFuture<ScanPage>> {}
-
   final RepairContext context;
   final EntryFetcher.Target target;
   final PullOptions options;
@@ -178,39 +166,6 @@ final class PullSession {
     return context.scheduler().submit(options.workClass(), costBytes, step);
   }
 
-  /** Lists the source's keys in the leaves that differ. Overwrites cannot hide a key from it. */
-  CompletableFuture<Void> scanSourceByLeaves(Description description, PageHandler handler) {
-    return findSourceRanges(description).thenCompose(ranges -> scanSource(ranges, handler));
-  }
-
-  /** Returns the ranges that {@link #scanSourceByLeaves} lists. */
-  CompletableFuture<List<ScanRange>> findSourceRanges(Description description) {
-    return readLocalTree(HashTree::copyLeaves)
-        .thenApply(
-            leaves -> ScanRange.coverLeaves(description.leaves(), leaves, description.keyCount()));
-  }
-
-  CompletableFuture<Void> pullRanges(
-      List<ScanRange> ranges, PagePuller puller, Set<Long> skippedRunIds) {
-    return scanRanges(
-            ranges,
-            (range, cursor) -> puller.pullPage(range, cursor, skippedRunIds),
-            entries -> CompletableFuture.completedFuture(null))
-        .thenRun(puller::finishPull);
-  }
-
-  private CompletableFuture<Void> scanSource(List<ScanRange> ranges, PageHandler handler) {
-    return scanRanges(
-        ranges,
-        (range, cursor) ->
-            target
-                .source()
-                .scanPage(
-                    new ScanRequest(
-                        partitionIndex, options.workClass(), range, cursor, 0, 0, Set.of())),
-        handler);
-  }
-
   void checkSourceState(SourceState state) {
     checkLocalState();
     if (!state.isOwner() && options.scope() != PullGoal.Scope.ALL_CHANGES) {
@@ -240,48 +195,8 @@ final class PullSession {
             .formatted(partitionIndex, target.source().getSourceId(), reason));
   }
 
-  private CompletableFuture<Void> scanRanges(
-      List<ScanRange> ranges, PageReader reader, PageHandler handler) {
-    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
-    var unreadable = new UnreadableBlocks();
-    return Futures.forEachItem(
-            context.loop(),
-            ranges,
-            ScanRange.PARALLEL_RANGE_COUNT,
-            range -> unreadable.deferFailure(scanRange(range, reader, handler, unreadable)))
-        .thenRun(unreadable::checkComplete);
-  }
-
-  private CompletableFuture<Void> scanRange(
-      ScanRange range, PageReader reader, PageHandler handler, UnreadableBlocks unreadable) {
-    var position =
-        new Object() {
-          byte @Nullable [] cursor;
-        };
-    return Futures.repeatUntilDone(
-        context.loop(),
-        () ->
-            runPage(
-                () ->
-                    reader
-                        .apply(range, position.cursor)
-                        .thenCompose(
-                            page -> {
-                              checkLocalState();
-                              position.cursor = page.nextCursor();
-                              unreadable.recordError(page.readError());
-                              return handler
-                                  .apply(page.entries())
-                                  .thenRun(() -> recordProgress(page.entries().size()));
-                            })
-                        .thenApply(result -> position.cursor == null)));
-  }
-
-  /** Counts the keys of {@code ranges} as remaining while {@code pull} runs. */
-  <T> CompletableFuture<T> trackProgress(
-      List<ScanRange> ranges, Supplier<CompletableFuture<T>> pull) {
-    expectedKeyCount += ranges.stream().mapToLong(ScanRange::expectedKeyCount).sum();
-    return pull.get().whenComplete((result, failure) -> expectedKeyCount = scannedKeyCount);
+  void setRemainingKeyCount(long keyCount) {
+    expectedKeyCount = scannedKeyCount + keyCount;
   }
 
   void recordProgress(int keyCount) {

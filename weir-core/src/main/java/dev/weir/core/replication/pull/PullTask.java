@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 
 /**
  * The pull for one {@link PullGoal}.
@@ -109,11 +108,11 @@ final class PullTask {
                               Collections.binarySearch(buckets, bucket, PullTask::compareRanges)
                                   >= 0)
                       .toList();
-              return session
-                  .readLocalTree(tree -> tree.findDifferences(current))
-                  .thenCompose(
-                      differences ->
-                          pullDifferences(differences, session.getLocalWatermarkMs(), observer))
+              long fromMs = session.getLocalWatermarkMs();
+              return new PagePuller(session, fetcher, observer)
+                  .pullRanges(
+                      description,
+                      tree -> ScanRange.coverBuckets(tree.findDifferences(current), fromMs))
                   .thenCompose(
                       result ->
                           session.finishPass(
@@ -166,8 +165,8 @@ final class PullTask {
   private CompletableFuture<Void> runPasses(Description description) {
     if (session.options.scope() == PullGoal.Scope.ALL_KEYS) {
       var range = new ScanRange(Dimension.KEY_HASH, 0, -1, description.keyCount());
-      return session
-          .pullRanges(List.of(range), createPuller(), Set.of())
+      return createPuller()
+          .pullRanges(description, tree -> List.of(range))
           .thenCompose(result -> session.finishPass(null))
           .thenApply(response -> null);
     }
@@ -208,7 +207,10 @@ final class PullTask {
 
   private CompletableFuture<Void> pullBuckets(
       Description description, List<BucketDifference> differences, long fromMs, int passNumber) {
-    return pullDifferences(differences, fromMs, this::recordCorrection)
+    List<BucketDigest> buckets = differences.stream().map(BucketDifference::remote).toList();
+    return createPuller()
+        .pullRanges(
+            description, tree -> ScanRange.coverBuckets(tree.findDifferences(buckets), fromMs))
         .thenCompose(result -> session.finishPass(description.getMark()))
         .thenApply(
             response ->
@@ -279,52 +281,11 @@ final class PullTask {
         .thenApply(response -> null);
   }
 
-  private CompletableFuture<Void> pullLeaves(Description description) {
-    long missingKeyCount = description.keyCount() - context.store().getKeyCount(partitionIndex);
-    return session
-        .findSourceRanges(description)
-        .thenCompose(
-            ranges ->
-                pullRanges(
-                    ranges,
-                    missingKeyCount,
-                    () -> session.findSourceRanges(description),
-                    this::recordCorrection));
-  }
-
-  private CompletableFuture<Void> pullDifferences(
-      List<BucketDifference> differences, long fromMs, BiConsumer<KeyEntry, KeyState> observer) {
-    List<BucketDigest> buckets = differences.stream().map(BucketDifference::remote).toList();
-    return pullRanges(
-        ScanRange.coverBuckets(differences, fromMs),
-        differences.stream().mapToLong(RunPuller::countMissingVersions).sum(),
-        () ->
-            session.readLocalTree(
-                tree -> ScanRange.coverBuckets(tree.findDifferences(buckets), fromMs)),
-        observer);
-  }
-
-  /**
-   * Pulls whole runs if that pays, and then lists what {@code comparison} finds still different.
-   */
-  private CompletableFuture<Void> pullRanges(
-      List<ScanRange> ranges,
-      long missingKeyCount,
-      Supplier<CompletableFuture<List<ScanRange>>> comparison,
-      BiConsumer<KeyEntry, KeyState> observer) {
-    var puller = new PagePuller(session, fetcher, observer);
-    if (missingKeyCount < RunPuller.MIN_MISSING_KEY_COUNT) {
-      return session.pullRanges(ranges, puller, Set.of());
-    }
-    return new RunPuller(session, fetcher, ranges, observer)
-        .pullRuns()
-        .thenCompose(
-            runIds ->
-                runIds.isEmpty()
-                    ? session.pullRanges(ranges, puller, runIds)
-                    : comparison
-                        .get()
-                        .thenCompose(remaining -> session.pullRanges(remaining, puller, runIds)));
+  private CompletableFuture<Void> pullLeaves(Description source) {
+    return createPuller()
+        .pullRanges(
+            source,
+            tree -> ScanRange.coverLeaves(source.leaves(), tree.copyLeaves(), source.keyCount()));
   }
 
   /** A state that compared equal may not have been durable yet. */

@@ -1,5 +1,7 @@
 package dev.weir.core.replication.pull;
 
+import dev.weir.core.codec.Codec;
+import dev.weir.core.codec.Wire;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.ScanPage;
 import dev.weir.core.store.Store;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a partition to list, with inclusive bounds.
  *
- * @param expectedKeyCount an estimate, for progress reports and the cost of the first page
+ * @param expectedKeyCount an estimate, for progress reports and the size of a page
  */
 record ScanRange(Dimension dimension, long first, long last, long expectedKeyCount) {
   enum Dimension {
@@ -23,11 +25,25 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     WRITE_TIME
   }
 
+  static final Codec<ScanRange> CODEC =
+      Codec.of(
+          (range, output) ->
+              Wire.writeVarLong(
+                  output
+                      .writeByte(range.dimension.ordinal())
+                      .writeLong(range.first)
+                      .writeLong(range.last),
+                  range.expectedKeyCount),
+          input ->
+              new ScanRange(
+                  Wire.readEnum(input, Dimension.values()),
+                  input.readLong(),
+                  input.readLong(),
+                  Wire.readVarLong(input)));
+
   static final int MAX_PAGE_KEY_COUNT = Store.REPAIR_PAGE_KEY_COUNT;
 
-  static final long PAGE_COST_BYTES = MAX_PAGE_KEY_COUNT * PullProtocol.METADATA_COST_BYTES;
-
-  /** A request costs both nodes about as much as listing this many keys. */
+  /** A further range costs the source about as much as listing this many keys. */
   private static final int REQUEST_COST_KEY_COUNT = 32;
 
   /** Adjacent buckets and leaves are joined up to these sizes; ranges are listed in parallel. */
@@ -107,26 +123,20 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     return ranges;
   }
 
-  /** Returns the scheduler's cost of listing the page at {@code cursor}. */
-  long computePageCostBytes(byte @Nullable [] cursor) {
-    return cursor == null && dimension == Dimension.KEY_HASH
-        ? Math.min(
-            PAGE_COST_BYTES,
-            (REQUEST_COST_KEY_COUNT + expectedKeyCount) * PullProtocol.METADATA_COST_BYTES)
-        : PAGE_COST_BYTES;
-  }
-
   CompletableFuture<ScanPage> scanPage(
-      Store store, int partitionIndex, byte @Nullable [] cursor, Set<Long> skippedRunIds) {
+      Store store,
+      int partitionIndex,
+      byte @Nullable [] cursor,
+      int keyLimit,
+      Set<Long> skippedRunIds) {
     return dimension == Dimension.KEY_HASH
         ? new KeyOrderScan(store, partitionIndex, first, last, skippedRunIds)
-            .readPage(cursor, MAX_PAGE_KEY_COUNT)
-        : store.scanByTime(
-            partitionIndex, first, last + 1, cursor, MAX_PAGE_KEY_COUNT, skippedRunIds);
+            .readPage(cursor, keyLimit)
+        : store.scanByTime(partitionIndex, first, last + 1, cursor, keyLimit, skippedRunIds);
   }
 
   /**
-   * Returns whether a scan of the sorted {@code ranges} lists {@code entry}, which has one version.
+   * Returns whether the key, or the latest stamp, of {@code entry} is in the sorted {@code ranges}.
    */
   static boolean containsEntry(List<ScanRange> ranges, KeyEntry entry) {
     for (int low = 0, high = ranges.size(); low < high; ) {

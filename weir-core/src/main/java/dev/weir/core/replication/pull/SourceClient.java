@@ -7,10 +7,8 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.replication.pull.PullProtocol.KeysRequest;
 import dev.weir.core.replication.pull.PullProtocol.LookupResponse;
-import dev.weir.core.replication.pull.PullProtocol.ScanRequest;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.OperationException;
-import dev.weir.core.store.ScanPage;
 import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +32,8 @@ final class SourceClient {
     return sourceId;
   }
 
-  long getRunPageBytes() {
-    return Math.min(PullProtocol.MAX_RUN_PAGE_BYTES, window.getLimitBytes());
+  long getPageBytes() {
+    return Math.min(PullProtocol.MAX_PAGE_BYTES, window.getLimitBytes());
   }
 
   long getBatchBytes() {
@@ -70,11 +68,6 @@ final class SourceClient {
                                         request,
                                         SourceWindow.computeTimeoutMs(costBytes)))
                         .thenCompose(consumer)));
-  }
-
-  CompletableFuture<ScanPage> scanPage(ScanRequest request) {
-    return callInWindow(
-        PullProtocol.SCAN, request, ScanRange.PAGE_COST_BYTES, CompletableFuture::completedFuture);
   }
 
   CompletableFuture<LookupResponse> lookUpKeys(

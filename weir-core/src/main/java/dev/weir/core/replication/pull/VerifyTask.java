@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link PartitionPuller#verifyAgainst}. It changes nothing. */
 final class VerifyTask {
@@ -20,6 +21,7 @@ final class VerifyTask {
   private final PullSession session;
   private final EntryFetcher fetcher;
   private List<KeyEntry> suspects = new ArrayList<>();
+  private byte @Nullable [] cursor;
 
   VerifyTask(PullSession session, EntryFetcher fetcher) {
     this.session = session;
@@ -30,9 +32,55 @@ final class VerifyTask {
   CompletableFuture<Void> listSuspects() {
     return session
         .describeSource(ScanRange.Dimension.KEY_HASH)
-        .thenCompose(description -> session.scanSourceByLeaves(description, this::collectSuspects))
+        .thenCompose(
+            source ->
+                session.readLocalTree(
+                    tree ->
+                        ScanRange.coverLeaves(
+                            source.leaves(), tree.copyLeaves(), source.keyCount())))
+        .thenCompose(this::listRanges)
         .thenCompose(result -> session.finishPass(null))
         .thenApply(response -> null);
+  }
+
+  private CompletableFuture<Void> listRanges(List<ScanRange> ranges) {
+    var selection = new PageRequest.RangeEntries(ranges, List.of(), List.of());
+    return ranges.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : Futures.repeatUntilDone(session.context.loop(), () -> listPage(selection));
+  }
+
+  /** Returns whether it was the last page. The import of a page without values stores nothing. */
+  private CompletableFuture<Boolean> listPage(PageRequest.Selection selection) {
+    SourceClient source = session.target.source();
+    var request =
+        new PageRequest(
+            session.partitionIndex,
+            session.options.workClass(),
+            selection,
+            cursor,
+            source.getBatchBytes());
+    return source
+        .callInWindow(
+            PullProtocol.SCAN,
+            request,
+            request.maxBytes(),
+            response -> {
+              if (response.readError() != null) {
+                throw new OperationException(response.readError());
+              }
+              cursor = response.requirePage().nextCursor();
+              session.recordProgress(response.requirePage().entryCount());
+              return fetcher.importPage(session.target, response.requirePage());
+            })
+        .thenCompose(
+            imported ->
+                Futures.forEachItem(
+                    session.context.loop(),
+                    EntryFetcher.splitIntoPages(imported.remaining()),
+                    1,
+                    this::collectSuspects))
+        .thenApply(unused -> cursor == null);
   }
 
   /** Fails if an entry that was missing during the listing is still missing after a delay. */

@@ -179,6 +179,19 @@ public final class Scheduler {
                         : failure));
   }
 
+  /** Returns to the rate limits what a step of {@code chargedBytes} has not used. */
+  public void refundBytes(WorkClass workClass, long chargedBytes, long usedBytes) {
+    long byteCount = chargedBytes - Math.max(MIN_COST_BYTES, usedBytes);
+    if (byteCount > 0) {
+      ClassQueue queue = getQueue(workClass);
+      queue.floor.refund(byteCount);
+      buckets.values().forEach(bucket -> bucket.refund(byteCount));
+      queue.admittedBytes -= byteCount;
+      intervalBytes = Math.max(0, intervalBytes - byteCount);
+      requestDispatch();
+    }
+  }
+
   /** Records how long one client write took to become durable on this node. */
   public void recordForegroundWrite(long valueBytes, long latencyNanos) {
     intervalClientBytes += Math.max(1, valueBytes);

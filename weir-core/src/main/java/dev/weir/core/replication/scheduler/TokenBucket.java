@@ -34,4 +34,9 @@ final class TokenBucket {
   void charge(long bytes) {
     balanceBytes = Math.min(balanceBytes, Math.max(0, balanceBytes) - bytes);
   }
+
+  /** Cancels up to {@code bytes} of debt. */
+  void refund(long bytes) {
+    balanceBytes = Math.max(balanceBytes, Math.min(0, balanceBytes + bytes));
+  }
 }

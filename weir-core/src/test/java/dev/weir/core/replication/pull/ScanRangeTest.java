@@ -51,12 +51,4 @@ class ScanRangeTest {
                 .flatMapToInt(ScanRangeTest::listLeaves))
         .allMatch(leaf -> leaf % 2 == 0);
   }
-
-  @Test
-  void chargesFirstPageByItsExpectedKeysAndLaterPagesInFull() {
-    ScanRange range = coverLeaves(leaf -> leaf == 5, 4096).get(0);
-
-    assertThat(range.computePageCostBytes(null)).isEqualTo(36 * PullProtocol.METADATA_COST_BYTES);
-    assertThat(range.computePageCostBytes(new byte[1])).isEqualTo(ScanRange.PAGE_COST_BYTES);
-  }
 }
