@@ -24,7 +24,7 @@ public final class ThreadLoop implements EventLoop, AutoCloseable {
   volatile long passIntervalNanos;
   public volatile boolean toleratesRequestFailures;
 
-  ThreadLoop() {
+  public ThreadLoop() {
     thread.setRemoveOnCancelPolicy(true);
   }
 

@@ -152,7 +152,9 @@ class PartitionRepairTest {
 
     assertThat(routine).isNotDone();
     waitForResult(routine);
-    assertThat(countSentKeys(fixture.first)).isLessThanOrEqualTo(IN_FLIGHT_KEY_COUNT);
+    assertThat(countSentKeys(fixture.first))
+        .as("the pages in flight at the suspension, and the first ones after it")
+        .isLessThanOrEqualTo(2 * IN_FLIGHT_KEY_COUNT);
   }
 
   private CompletableFuture<PullResult> addGoal(

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Decides which of one peer's changed buckets of one partition are worth pulling. It uses no clock,
  * so it treats late and future-dated writes like any others.
  *
- * <p>A change is resolved when its bucket compares equal or has been pulled. The cursor stays below
- * the oldest unresolved change, so the peer repeats that bucket in each summary.
+ * <p>A change is resolved when its bucket compares equal or a sync has passed it. The cursor stays
+ * below the oldest unresolved change, so the peer repeats that bucket in each summary.
  */
 final class BucketTracker {
   /** A bucket takes one round to fill, and its last writes take up to another to arrive. */
@@ -75,9 +75,6 @@ final class BucketTracker {
 
   /** By bucket start. */
   private Map<Long, Mismatch> mismatches = new HashMap<>();
-
-  /** By bucket start: the last change that a completed pull covered. */
-  private final Map<Long, Long> pulledSequences = new HashMap<>();
 
   private long missingVersionCount;
   private long keyDeficit;
@@ -147,21 +144,22 @@ final class BucketTracker {
     return !confirmedBuckets.isEmpty();
   }
 
-  void recordRound(Cursor position, List<BucketDifference> differences, boolean isPeerBehind) {
+  /** {@code passedSequence} is the peer's last change that a sync has covered. */
+  void recordRound(
+      Cursor position,
+      List<BucketDifference> differences,
+      boolean isPeerBehind,
+      long passedSequence) {
     boolean waitsForPeer =
         isPeerBehind
             && mismatches.values().stream().noneMatch(it -> it.hasLasted(PEER_BEHIND_ROUND_COUNT));
-    if (position.treeId() != cursor.treeId()) {
-      pulledSequences.clear();
-    }
     long resolvedSequence = position.changeSequence();
     Map<Long, Mismatch> nextMismatches = new HashMap<>();
     List<BucketDigest> confirmed = new ArrayList<>();
     missingVersionCount = 0;
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
-      if (difference.hasEqualAdditions()
-          || pulledSequences.getOrDefault(bucket.startMs(), 0L) >= bucket.changeSequence()) {
+      if (difference.hasEqualAdditions() || passedSequence >= bucket.changeSequence()) {
         continue;
       }
       missingVersionCount += Math.max(0, difference.missingVersionCount());
@@ -177,7 +175,7 @@ final class BucketTracker {
     }
     cursor = new Cursor(position.partitionIndex(), position.treeId(), resolvedSequence);
     mismatches = nextMismatches;
-    pulledSequences.values().removeIf(sequence -> sequence <= cursor.changeSequence());
+
     confirmedBuckets = confirmed;
   }
 
@@ -185,21 +183,13 @@ final class BucketTracker {
   boolean beginPull() {
     boolean wasIdle = !isPulling;
     isPulling = true;
-    if (wasIdle) {
-      lag.recordPullStart();
-    }
     return wasIdle;
   }
 
-  /** Ends a pull that covered {@code pulledBuckets} of the tree {@code treeId}. */
-  void endPull(long treeId, List<BucketDigest> pulledBuckets) {
+  void endPull(boolean isComplete) {
     isPulling = false;
-    if (treeId == cursor.treeId()) {
-      for (BucketDigest bucket : pulledBuckets) {
-        pulledSequences.put(bucket.startMs(), bucket.changeSequence());
-        mismatches.remove(bucket.startMs());
-        lag.recordPulledBucket(bucket.startMs());
-      }
+    if (isComplete) {
+      mismatches.clear();
     }
   }
 }

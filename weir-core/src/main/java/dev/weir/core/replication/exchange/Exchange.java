@@ -30,7 +30,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Continuous anti-entropy. Once a second this node asks each peer for the time buckets that gained
- * a version since its cursor, and pulls those that keep differing from its own.
+ * a version since its cursor, and syncs a partition if one keeps differing from its own.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -102,7 +102,9 @@ public final class Exchange {
   /** As {@link #getSyncLagsMs}, for one partition. */
   public long getSyncLagMs(int partitionIndex, NodeId peer) {
     BucketTracker tracker = trackers.getOrDefault(partitionIndex, Map.of()).get(peer);
-    return tracker == null ? Long.MAX_VALUE : tracker.lag.getLagMs(loop.getNanos());
+    return Math.min(
+        context.partitions().getSyncAgeMs(partitionIndex, peer),
+        tracker == null ? Long.MAX_VALUE : tracker.lag.getLagMs(loop.getNanos()));
   }
 
   /** Returns whether this replica is complete to the last reported watermarks of both others. */
@@ -241,10 +243,7 @@ public final class Exchange {
   /** Does nothing for a copy that is not caught up, because catch-up runs its syncs. */
   private void startSync(int partitionIndex, NodeId peer, BucketTracker tracker) {
     if (catchUp.isCaughtUp(partitionIndex)) {
-      PullOptions options = createOptions(partitionIndex);
-      startPull(
-          tracker,
-          () -> sync.syncFrom(partitionIndex, peer, options).thenApply(result -> List.of()));
+      startPull(tracker, () -> sync.syncFrom(partitionIndex, peer, createOptions(partitionIndex)));
     }
   }
 
@@ -260,16 +259,19 @@ public final class Exchange {
 
   private void resolveDifferences(
       NodeId peer, Summary summary, BucketTracker tracker, List<BucketDifference> differences) {
-    tracker.recordRound(summary.position(), differences, summary.isBehind());
+    int partitionIndex = summary.position().partitionIndex();
+    long passedSequence =
+        context
+            .partitions()
+            .getCursor(partitionIndex, peer)
+            .getSequenceIn(summary.position().treeId());
+    tracker.recordRound(summary.position(), differences, summary.isBehind(), passedSequence);
     Long requestNanos = roundStartNanos.get(peer);
     if (requestNanos != null) {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
     }
-    List<BucketDigest> buckets = tracker.getConfirmedBuckets();
-    if (!buckets.isEmpty()) {
-      int partitionIndex = summary.position().partitionIndex();
-      startPull(
-          tracker, () -> pullBuckets(partitionIndex, peer, buckets).thenApply(result -> buckets));
+    if (tracker.isBehind()) {
+      startPull(tracker, () -> syncDifference(partitionIndex, peer));
     }
   }
 
@@ -278,34 +280,24 @@ public final class Exchange {
         .withCancellation(() -> !source.isOwned(partitionIndex));
   }
 
-  /** {@code pull} returns the buckets that it has covered. */
-  private void startPull(
-      BucketTracker tracker, Supplier<CompletableFuture<List<BucketDigest>>> pull) {
-    if (!tracker.beginPull()) {
-      return;
+  private void startPull(BucketTracker tracker, Supplier<CompletableFuture<?>> pull) {
+    if (tracker.beginPull()) {
+      Futures.detachFuture(
+          loop, pull.get().whenComplete((result, failure) -> tracker.endPull(failure == null)));
     }
-    Cursor cursor = tracker.getCursor();
-    Futures.detachFuture(
-        loop,
-        pull.get()
-            .whenComplete(
-                (buckets, failure) ->
-                    tracker.endPull(cursor.treeId(), failure == null ? buckets : List.of())));
   }
 
   /**
    * Also tells the peer of siblings that it holds although they were replaced. Its own pulls can
    * miss that for a key that this node keeps overwriting, and so moving to newer buckets.
    */
-  private CompletableFuture<Void> pullBuckets(
-      int partitionIndex, NodeId peer, List<BucketDigest> buckets) {
+  private CompletableFuture<Void> syncDifference(int partitionIndex, NodeId peer) {
     List<KeyEntry> corrections = new ArrayList<>();
     var limit = new MetadataLimit();
-    return sync.pullBuckets(
+    return sync.syncDifference(
             partitionIndex,
             peer,
             createOptions(partitionIndex),
-            buckets,
             (entry, local) -> {
               if (corrections.size() < MAX_CORRECTION_KEY_COUNT
                   && !limit.isReached()

@@ -17,7 +17,6 @@ final class SyncLag {
   private final Map<Long, Long> syncedNanosByBucket = new HashMap<>();
 
   private long lastRoundNanos = UNKNOWN;
-  private long pullRoundNanos = UNKNOWN;
 
   /** Cached between changes, because a backlog has hundreds of buckets and is sampled often. */
   private @Nullable Long syncedNanos;
@@ -27,15 +26,6 @@ final class SyncLag {
     unresolvedBucketsMs.forEach(
         startMs -> syncedNanosByBucket.putIfAbsent(startMs, lastRoundNanos));
     lastRoundNanos = requestNanos;
-    syncedNanos = null;
-  }
-
-  void recordPullStart() {
-    pullRoundNanos = lastRoundNanos;
-  }
-
-  void recordPulledBucket(long startMs) {
-    syncedNanosByBucket.replace(startMs, pullRoundNanos);
     syncedNanos = null;
   }
 

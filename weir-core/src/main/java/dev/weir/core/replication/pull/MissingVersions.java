@@ -55,13 +55,16 @@ final class MissingVersions {
         .forEach(bucket -> localCounts.appendBucket(bucket, bucket.versionCount()));
     for (BucketDifference difference : localTree.findDifferences(sourceBuckets)) {
       BucketDigest bucket = difference.remote();
-      long missingCount =
-          Math.max(0, Math.min(difference.missingVersionCount(), bucket.versionCount()));
-      missingCounts.appendBucket(bucket, missingCount);
       // Later versions that the source lacks may have replaced the missing ones.
       long surplusCount =
           localCounts.sumCountsFrom(bucket.endMs()) - versionCounts.sumCountsFrom(bucket.endMs());
-      if (missingCount - Math.max(0, surplusCount) > MIN_KEY_FRACTION * bucket.versionCount()) {
+      long missingCount =
+          Math.max(
+              0,
+              Math.min(difference.missingVersionCount(), bucket.versionCount())
+                  - Math.max(0, surplusCount));
+      missingCounts.appendBucket(bucket, missingCount);
+      if (missingCount > MIN_KEY_FRACTION * bucket.versionCount()) {
         addValueRange(bucket);
       }
     }

@@ -1,12 +1,10 @@
 package dev.weir.core.replication.pull;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.pull.PullGoal.Scope;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.tree.BucketDigest;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayDeque;
@@ -118,9 +116,11 @@ public final class PartitionPuller {
   public CompletableFuture<PullResult> syncFrom(
       int partitionIndex, NodeId source, PullOptions options) {
     EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
-    Scope scope = options.scope();
     var goal =
-        new PullGoal(source, scope, options, session -> new PullTask(session, fetcher).runSync());
+        new PullGoal(
+            source,
+            options,
+            session -> new PullTask(session, fetcher, (entry, local) -> {}).runSync());
     return addGoal(partitionIndex, goal);
   }
 
@@ -204,26 +204,29 @@ public final class PartitionPuller {
   }
 
   /**
-   * Fetches what is missing from those of the source's sorted {@code buckets} that still differ.
-   * Unlike {@link #syncFrom}, it can miss a key that the source overwrites meanwhile, and it fails
-   * while the store refuses repaired keys.
+   * As {@link #syncFrom}, for a caller that repeats it every round. While the store refuses
+   * repaired keys, it fails without a request.
    *
-   * @param observer receives each listed entry with the local state before the fetch
+   * @param observer receives at least each listed entry that differs from its local state, with
+   *     that
    */
-  public CompletableFuture<PullResult> pullBuckets(
+  public CompletableFuture<PullResult> syncDifference(
       int partitionIndex,
       NodeId source,
       PullOptions options,
-      List<BucketDigest> buckets,
       BiConsumer<KeyEntry, KeyState> observer) {
+    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
     return addGoal(
         partitionIndex,
         new PullGoal(
             source,
-            Scope.SOME_BUCKETS,
             options,
-            session ->
-                new PullTask(session, recoveryPuller.fetcher).pullBuckets(buckets, observer)));
+            session -> {
+              if (fetcher.isBackingOff() && !fetcher.refusedListings.isDue(session.target)) {
+                fetcher.checkStoreAccepts();
+              }
+              return new PullTask(session, fetcher, observer).runSync();
+            }));
   }
 
   /** See {@link PartitionRepair#isRecovering}. */

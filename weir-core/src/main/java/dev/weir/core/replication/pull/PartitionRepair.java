@@ -114,10 +114,6 @@ final class PartitionRepair {
       if (candidates.stream().anyMatch(Pull::isRunning)) {
         candidates.removeIf(pull -> !pull.isRunning());
       } else if (!isSuspended) {
-        // A wider pull goes first, since it satisfies or shortens the others.
-        if (candidates.stream().anyMatch(pull -> pull.goal.scope() == Scope.ALL_BUCKETS)) {
-          candidates.removeIf(pull -> pull.goal.scope() == Scope.SOME_BUCKETS);
-        }
         // A slow pull continues until its replacement has a slot.
         group.stream().filter(Pull::isRunning).forEach(candidates::add);
       }

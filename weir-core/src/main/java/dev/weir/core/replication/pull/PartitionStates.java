@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,8 @@ public final class PartitionStates {
   private record TreeIdentity(HashTree tree, long id) {}
 
   /** {@code includesOldKeys} is false if the sync relied on the complete time. */
-  private record SourceCursor(PullCursor cursor, boolean includesOldKeys, int handshakeCount) {}
+  private record SourceCursor(
+      PullCursor cursor, boolean includesOldKeys, int handshakeCount, long syncedNanos) {}
 
   private final NodeContext context;
   private final Store store;
@@ -133,6 +135,19 @@ public final class PartitionStates {
         tree -> new PullCursor(getTreeId(partitionIndex, tree), tree.getChangeSequence()));
   }
 
+  /** Returns how far this copy has passed the changes of {@code source} above the watermark. */
+  public PullCursor getCursor(int partitionIndex, NodeId source) {
+    return getCursor(partitionIndex, source, PullGoal.Scope.ALL_BUCKETS);
+  }
+
+  /** Returns the age of the last finished sync from {@code source}, or {@link Long#MAX_VALUE}. */
+  public long getSyncAgeMs(int partitionIndex, NodeId source) {
+    SourceCursor last = cursors.getOrDefault(partitionIndex, Map.of()).get(source);
+    return last == null
+        ? Long.MAX_VALUE
+        : TimeUnit.NANOSECONDS.toMillis(context.loop().getNanos() - last.syncedNanos());
+  }
+
   /** Returns how far this copy has passed the changes of {@code source} within {@code scope}. */
   PullCursor getCursor(int partitionIndex, NodeId source, PullGoal.Scope scope) {
     SourceCursor last = cursors.getOrDefault(partitionIndex, Map.of()).get(source);
@@ -155,16 +170,18 @@ public final class PartitionStates {
    * The data must be durable already, and the partition not reset since it was fetched.
    *
    * @param handshakeCount {@link #getHandshakeCount} when {@code cursor} arrived
+   * @param startNanos when the sync began
    */
   void setCursor(
       int partitionIndex,
       NodeId source,
       PullGoal.Scope scope,
       PullCursor cursor,
-      int handshakeCount) {
+      int handshakeCount,
+      long startNanos) {
     cursors
         .computeIfAbsent(partitionIndex, index -> new HashMap<>())
-        .put(source, new SourceCursor(cursor, scope.includesOldKeys(), handshakeCount));
+        .put(source, new SourceCursor(cursor, scope.includesOldKeys(), handshakeCount, startNanos));
   }
 
   /** Returns whether this process has ever reset the partition. */

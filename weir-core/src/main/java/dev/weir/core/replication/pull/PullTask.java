@@ -16,7 +16,6 @@ import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,11 +38,14 @@ final class PullTask {
 
   private final PullSession session;
   private final EntryFetcher fetcher;
+  private final BiConsumer<KeyEntry, KeyState> observer;
   private final RepairContext context;
   private final int partitionIndex;
   private final Set<Key> corrections = new LinkedHashSet<>();
 
-  PullTask(PullSession session, EntryFetcher fetcher) {
+  /** {@code observer} is as for {@link PagePuller}. */
+  PullTask(PullSession session, EntryFetcher fetcher, BiConsumer<KeyEntry, KeyState> observer) {
+    this.observer = observer.andThen(this::recordCorrection);
     this.session = session;
     this.fetcher = fetcher;
     this.context = session.context;
@@ -83,49 +85,11 @@ final class PullTask {
                                 sourceId,
                                 session.options.scope(),
                                 description.end(),
-                                handshakeCount);
+                                handshakeCount,
+                                session.startNanos);
                         return createResult(source);
                       });
             });
-  }
-
-  /**
-   * See {@link PartitionPuller#pullBuckets}. Fresh digests exclude what other pulls have fetched.
-   */
-  CompletableFuture<PullResult> pullBuckets(
-      List<BucketDigest> buckets, BiConsumer<KeyEntry, KeyState> observer) {
-    if (fetcher.isBackingOff() && !fetcher.refusedListings.isDue(session.target)) {
-      fetcher.checkStoreAccepts();
-    }
-    return session
-        .describeSource(Dimension.WRITE_TIME)
-        .thenCompose(
-            description -> {
-              List<BucketDigest> current =
-                  description.buckets().stream()
-                      .filter(
-                          bucket ->
-                              Collections.binarySearch(buckets, bucket, PullTask::compareRanges)
-                                  >= 0)
-                      .toList();
-              long fromMs = session.getLocalWatermarkMs();
-              return new PagePuller(session, fetcher, observer)
-                  .pullRanges(
-                      description,
-                      tree -> ScanRange.coverBuckets(tree.findDifferences(current), fromMs))
-                  .thenCompose(
-                      result ->
-                          session.finishPass(
-                              description.buckets().isEmpty() ? null : description.getMark()))
-                  .thenApply(response -> createResult(description.state()));
-            });
-  }
-
-  /** Returns 0 if the time ranges overlap. */
-  private static int compareRanges(BucketDigest first, BucketDigest second) {
-    return first.startMs() < second.endMs() && second.startMs() < first.endMs()
-        ? 0
-        : Long.compare(first.startMs(), second.startMs());
   }
 
   private PullResult createResult(SourceState source) {
@@ -355,10 +319,10 @@ final class PullTask {
   }
 
   private PagePuller createPuller() {
-    return new PagePuller(session, fetcher, this::recordCorrection);
+    return new PagePuller(session, fetcher, observer);
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(session.target, entries, this::recordCorrection);
+    return fetcher.fetchMissing(session.target, entries, observer);
   }
 }

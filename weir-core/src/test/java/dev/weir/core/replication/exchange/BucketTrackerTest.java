@@ -15,7 +15,7 @@ class BucketTrackerTest {
     for (int round = 1; round < 50; round++) {
       var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 1);
       var difference = new BucketDifference(bucket, false, missingVersionCount);
-      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false);
+      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false, 0);
       if (!tracker.getConfirmedBuckets().isEmpty()) {
         return round;
       }
@@ -38,7 +38,7 @@ class BucketTrackerTest {
     var tracker = new BucketTracker(0);
     var difference = new BucketDifference(new BucketDigest(0, 1024, 10, 1, 0, 1), false, -1_000);
     for (int round = 0; round < 60; round++) {
-      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), true);
+      tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), true, 0);
     }
     assertThat(tracker.getConfirmedBuckets()).isNotEmpty();
   }
