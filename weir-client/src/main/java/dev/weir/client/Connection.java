@@ -370,7 +370,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean hasRoomForCopy() {
-    return window.isOpen();
+    return window.hasRoomForCopy();
   }
 
   long getUnreadAgeNanos(long nowNanos) {

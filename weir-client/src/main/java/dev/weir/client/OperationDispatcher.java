@@ -568,7 +568,9 @@ final class OperationDispatcher {
             ErrorCode.UNAVAILABLE,
             "no reply within timeoutMs="
                 + TimeUnit.NANOSECONDS.toMillis(config.timeoutNanos())
-                + ": firstNode="
+                + ": directAttemptCount="
+                + operation.directAttemptCount
+                + ", firstCoordinator="
                 + operation.firstNode
                 + ", sentAttemptCount="
                 + operation.sentAttemptCount));

@@ -37,7 +37,11 @@ final class SendWindow {
     return unreadBytes + pendingReadBytes + refusedBytes < limitBytes;
   }
 
-  /** Direct requests do not count here, or they would take all room as soon as it is free. */
+  // Direct and coordinated requests each have the whole limit, so that neither excludes the other.
+  boolean hasRoomForCopy() {
+    return unreadFrameBytes + pendingReadBytes + refusedBytes < limitBytes;
+  }
+
   boolean hasRoomForOperation() {
     return unreadBytes - unreadFrameBytes + refusedBytes < limitBytes;
   }

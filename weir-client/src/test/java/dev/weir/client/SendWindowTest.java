@@ -43,6 +43,15 @@ class SendWindowTest {
   }
 
   @Test
+  void coordinatedRequestsLeaveRoomForDirectOnes() {
+    inFlight.add(operation, 0);
+    window.recordSend(operation);
+
+    assertThat(window.hasRoomForOperation()).isFalse();
+    assertThat(window.hasRoomForCopy()).isTrue();
+  }
+
+  @Test
   void staysClosedAfterRefusalsUntilTheIntervalEnds() {
     exchangeRequest(true);
     assertThat(window.isOpen() || window.needsReply()).isFalse();
