@@ -31,6 +31,8 @@ public final class ValueDecompressor {
   }
 
   /**
+   * Loads a client's dictionary.
+   *
    * @throws IllegalArgumentException if {@code bytes} is too large or malformed
    */
   public Dictionary openDictionary(byte[] bytes) {
