@@ -39,7 +39,7 @@ final class ExpiryRule {
     return streamDecisiveAttempts(attempt)
         .anyMatch(
             it ->
-                read.endNanos - it.interval.startNanos + computeMaxEarlyNanos(it.interval, read)
+                read.endNanos - it.interval.startNanos + computeMaxEarlyNanos(it, read)
                     >= it.write.getTtlNanos() - TOLERANCE_NANOS);
   }
 
@@ -56,21 +56,26 @@ final class ExpiryRule {
                         <= it.write.getTtlNanos() - ttlNanos);
   }
 
-  /** Both clocks must gain on real time between the write and the read. */
-  private long computeMaxEarlyNanos(RequestInterval write, RequestInterval read) {
+  /**
+   * Both clocks must gain on real time between the write and the read. A restored copy is never
+   * unconfirmed, so any error of both clocks at its write counts.
+   */
+  private long computeMaxEarlyNanos(WriteAttempt attempt, RequestInterval read) {
+    RequestInterval write = attempt.interval;
     ClockBounds clocks = write.clocks;
+    boolean isRestored = attempt.restoreNanos >= 0;
+    long lagNanos = isRestored ? clocks.lagNanos() : clocks.undetectedLagNanos();
     long wallGainNanos = 0;
     if (relaxations.contains(Relaxation.SLOW_CLOCKS_AT_WRITE)) {
+      long maxConfirmedNanos = clocks.missedNanos() + lagNanos + MAX_CONFIRMED_OFFSET_NANOS;
       wallGainNanos +=
-          Math.min(
-              clocks.slowWallNanos(),
-              clocks.missedNanos() + clocks.undetectedLagNanos() + MAX_CONFIRMED_OFFSET_NANOS);
+          isRestored ? clocks.slowWallNanos() : Math.min(clocks.slowWallNanos(), maxConfirmedNanos);
     }
     if (relaxations.contains(Relaxation.FAST_CLOCKS_AT_READ)) {
       wallGainNanos += read.clocks.fastWallNanos();
     }
     return Math.min(
-        wallGainNanos, clocks.undetectedLagNanos() + StampOrder.computeMaxJumpNanos(write, read));
+        wallGainNanos, lagNanos + StampOrder.computeMaxJumpNanos(write, read));
   }
 
   /**
@@ -95,8 +100,8 @@ final class ExpiryRule {
     if (!relaxations.contains(Relaxation.EXPIRY_BY_MEASURED_AGE)) {
       return true;
     }
-    long healthyNanos =
-        read.startNanos - Math.max(attempt.interval.endNanos, read.clusterHealthySinceNanos);
+    long arrivalNanos = Math.max(attempt.interval.endNanos, attempt.restoreNanos);
+    long healthyNanos = read.startNanos - Math.max(arrivalNanos, read.clusterHealthySinceNanos);
     return healthyNanos >= ttlNanos + DELIVERY_NANOS
         || (computeMinClockAgeNanos(attempt, read) >= ttlNanos
             && (!attempt.interval.clocks.mayBeUnconfirmed()

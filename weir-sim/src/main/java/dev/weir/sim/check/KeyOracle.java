@@ -55,6 +55,12 @@ public final class KeyOracle {
     }
   }
 
+  /** Records that a restore of {@code values} into their own cluster has started. */
+  public void recordRestore(Set<String> values, long nowNanos) {
+    recordOldDisk(values);
+    values.forEach(value -> history.getAttempts(value).forEach(it -> it.restoreNanos = nowNanos));
+  }
+
   /** Records that replicas may purge the key without an overdue member until {@code endNanos}. */
   public void recordOverdueMember(long endNanos) {
     history.purgeEndNanos = endNanos;
@@ -89,7 +95,7 @@ public final class KeyOracle {
     return violation;
   }
 
-  /** A consumer that is caught up has every value that got {@code OK} before its last page. */
+  /** A backup, or a consumer that is caught up, has every value that got {@code OK} before it. */
   public Optional<String> checkDelivered(Set<String> values, RequestInterval page) {
     List<WriteAttempt> required = listAttempts(it -> it.isOkBefore(page.startNanos));
     return applyRules(rules -> findMissingWrite(rules, values, page, required));

@@ -13,6 +13,9 @@ public final class WriteAttempt {
   /** A disk with its value returned to service while this attempt was unacknowledged. */
   boolean wasOnOldDisk;
 
+  /** The start of the latest restore of its value, or -1. */
+  long restoreNanos = -1;
+
   /** A member was overdue after its start. */
   boolean precedesPurge;
 

@@ -51,6 +51,8 @@ public enum Fault {
   /** A node collects nothing for up to a minute, as a large store that scans slowly. */
   DELAYED_COLLECTION,
   FULL_REPAIR,
+  /** Exports a page of each partition, and restores earlier pages into the same cluster. */
+  RESTORED_BACKUP,
   ADD_NODE,
   REMOVE_NODE,
   HANG_TRANSFER,

@@ -34,6 +34,7 @@ final class FaultInjector {
   final HealthHistory health;
   final ClockHistory clocks;
   final LossReports lossReports;
+  final BackupFaults backupFaults;
   final DataLossLog dataLosses = new DataLossLog();
 
   private final SimulatedCluster cluster;
@@ -81,6 +82,7 @@ final class FaultInjector {
     dataLossFaults = new DataLossFaults(cluster, undos, hostFaults, networkFaults, dataLosses);
     exclusionFaults =
         new ExclusionFaults(cluster, undos, hostFaults, networkFaults, dataLossFaults, faults);
+    backupFaults = new BackupFaults(cluster, faults.counters(), clocks);
     chainsFaults = random.nextBoolean();
     maxHostCount =
         cluster.getHosts().size() > SMALL_CLUSTER_HOST_COUNT
@@ -248,6 +250,7 @@ final class FaultInjector {
       case LONG_ABSENCE -> tryStartAbsence(host);
       case REBOOT_DURING_OUTAGE -> exclusionFaults.tryRebootDuringOutage();
       case STALLED_BLOB -> tryStallBlob(host);
+      case RESTORED_BACKUP -> backupFaults.tryRestoreAndExport(host);
       case EMPTY_DISK -> dataLossFaults.tryEmptyDisk(host);
       case ROLLED_BACK_DISK -> dataLossFaults.tryRollBackDisk(host);
       case RESTORED_UNIQUE_WRITES -> dataLossFaults.tryRestoreUniqueWrites(host);

@@ -114,6 +114,8 @@ public final class RandomSimulation {
     workload = new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "key");
     healingWorkload =
         new Workload(cluster, sender, faults, injector.dataLosses, gracePeriod, "load");
+    injector.backupFaults.addWorkload(workload);
+    injector.backupFaults.addWorkload(healingWorkload);
     if (seed >= FIRST_RESTART_SEED && seed < FIRST_FEED_SEED) {
       workload.enableRestartsAfterFaults();
       injector.delayRepairAfterOldDisks();

@@ -20,7 +20,9 @@ import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.check.KeyOracle;
 import dev.weir.sim.check.KeyOracle.DiskContent;
+import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.check.WriteAttempt;
+import dev.weir.core.request.backup.BackupPage;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.random.KeyClients.Write;
 import dev.weir.sim.random.RequestSender.Request;
@@ -180,6 +182,33 @@ final class Workload {
   private Set<String> readValues(TrackedKey tracked, SimulatedHost coordinator) {
     var response = cluster.submitRead(coordinator, tracked.key.toString(), false);
     return observeValues(tracked, cluster.waitForResponse(response).getResult().siblings());
+  }
+
+  /** A backup has every write that got {@code OK} before it, in the keys that its page covers. */
+  void checkExportedPage(int partitionIndex, BackupPage page, RequestInterval interval) {
+    Key lastKey = page.lastKey();
+    for (TrackedKey tracked : keys) {
+      if (tracked.partitionIndex == partitionIndex
+          && (lastKey == null || tracked.key.compareTo(lastKey) <= 0)) {
+        Set<String> values = listValues(page, tracked.key);
+        reportViolation(
+            tracked,
+            () -> "a backup with " + interval + " has " + values,
+            tracked.oracle.checkDelivered(values, interval));
+      }
+    }
+  }
+
+  void recordRestore(BackupPage page) {
+    keys.forEach(it -> it.oracle.recordRestore(listValues(page, it.key), simulator.getNanos()));
+  }
+
+  private static Set<String> listValues(BackupPage page, Key key) {
+    return getValueNames(
+        page.entries().stream()
+            .filter(entry -> entry.key().equals(key))
+            .flatMap(entry -> entry.state().versions().stream())
+            .toList());
   }
 
   /** Checks each entry of a page of the change feed as a read. */
