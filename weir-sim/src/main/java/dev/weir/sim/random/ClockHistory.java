@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
@@ -112,7 +113,7 @@ final class ClockHistory {
   /** Records that {@code host} will start from a disk image of {@code imageNanos}. */
   void recordOldDisk(SimulatedHost host, long imageNanos) {
     updateHosts();
-    HostClock clock = hostClocks.get(host);
+    HostClock clock = getClock(host);
     clock.savedNanos = Math.min(clock.savedNanos, Math.max(0, imageNanos - SAVE_INTERVAL_NANOS));
     loseClock(clock);
   }
@@ -226,7 +227,7 @@ final class ClockHistory {
       return;
     }
     for (SimulatedHost member : health.listConnectedMembers(host)) {
-      HostClock peer = hostClocks.get(member);
+      HostClock peer = getClock(member);
       if (!peer.isStarting) {
         clock.lagNanos =
             Math.min(clock.isStarting ? clock.savedLagNanos : clock.lagNanos, peer.lagNanos);
@@ -284,7 +285,7 @@ final class ClockHistory {
   }
 
   private ClockBounds computeBounds(List<SimulatedHost> hosts) {
-    long lagNanos = findMaximum(hosts, host -> hostClocks.get(host).lagNanos);
+    long lagNanos = findMaximum(hosts, host -> getClock(host).lagNanos);
     long secondLagNanos =
         lagNanos == 0
             ? 0
@@ -319,7 +320,11 @@ final class ClockHistory {
         -errors.getMin(),
         errors.getMax(),
         leadNanos - errors.getMin() > MAX_CONFIRMED_LEAD_NANOS
-            || hosts.stream().anyMatch(host -> hostClocks.get(host).isUnconfirmed));
+            || hosts.stream().anyMatch(host -> getClock(host).isUnconfirmed));
+  }
+
+  private HostClock getClock(SimulatedHost host) {
+    return Objects.requireNonNull(hostClocks.get(host));
   }
 
   private static long findMaximum(List<SimulatedHost> hosts, ToLongFunction<SimulatedHost> value) {
