@@ -74,8 +74,7 @@ final class ExpiryRule {
     if (relaxations.contains(Relaxation.FAST_CLOCKS_AT_READ)) {
       wallGainNanos += read.clocks.fastWallNanos();
     }
-    return Math.min(
-        wallGainNanos, lagNanos + StampOrder.computeMaxJumpNanos(write, read));
+    return Math.min(wallGainNanos, lagNanos + StampOrder.computeMaxJumpNanos(write, read));
   }
 
   /**

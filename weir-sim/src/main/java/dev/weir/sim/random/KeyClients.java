@@ -95,10 +95,13 @@ final class KeyClients {
     if (count == 0) {
       return createWrite();
     }
-    Write earlier = candidates.get(count - 1 - random.nextInt(random.nextInt(count) + 1));
-    return !earlier.record.isDelete() && faults.drawFault(Fault.RETRY_WITH_OTHER_TTL, 0.3)
-        ? changeTtl(earlier, random.nextDouble() < ttlShare ? drawTtlSeconds() : 0)
-        : earlier;
+    return createRetry(candidates.get(count - 1 - random.nextInt(random.nextInt(count) + 1)));
+  }
+
+  Write createRetry(Write write) {
+    return !write.record.isDelete() && faults.drawFault(Fault.RETRY_WITH_OTHER_TTL, 0.3)
+        ? changeTtl(write, random.nextDouble() < ttlShare ? drawTtlSeconds() : 0)
+        : write;
   }
 
   private static Write changeTtl(Write write, long ttlSeconds) {
@@ -158,6 +161,12 @@ final class KeyClients {
   /** Returns a value without a TTL and its delete, as the first writes of the key. */
   List<Write> createPutAndDelete() {
     return List.of(createNextPut(), addWrite(true, 0, ++sequences[0], null, 0));
+  }
+
+  /** Returns a value that outlasts the period of {@link #createHighSequence}. */
+  Write createLongLivedPut() {
+    long ttlSeconds = pickRandom(random, List.of(0, MAX_SHORT_TTL_SECONDS, LONG_TTL_SECONDS));
+    return addWrite(false, 0, ++sequences[0], null, ttlSeconds);
   }
 
   Write createNextPut() {

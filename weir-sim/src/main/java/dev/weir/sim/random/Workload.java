@@ -4,6 +4,7 @@ import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
 import dev.weir.core.net.NodeId;
+import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.range.RangeQuery;
 import dev.weir.core.request.range.RangeResult;
@@ -22,7 +23,6 @@ import dev.weir.sim.check.KeyOracle;
 import dev.weir.sim.check.KeyOracle.DiskContent;
 import dev.weir.sim.check.RequestInterval;
 import dev.weir.sim.check.WriteAttempt;
-import dev.weir.core.request.backup.BackupPage;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.random.KeyClients.Write;
 import dev.weir.sim.random.RequestSender.Request;
@@ -369,6 +369,24 @@ final class Workload {
         });
   }
 
+  /**
+   * Writes a value and a higher sequence with a short period, in either order. The value's retries
+   * fall on both sides of that period's end, and no later write explains their absence.
+   */
+  private void retryAroundEndOfPeriod() {
+    TrackedKey added = addIdleKey();
+    Write value = added.clients.createLongLivedPut();
+    Write successor = added.clients.createHighSequence();
+    scheduleWhileRunning(random.nextLong(2_000), () -> sendWrite(added, value, MAX_RETRY_COUNT));
+    scheduleWhileRunning(1_000, () -> sendWrite(added, successor, MAX_RETRY_COUNT));
+    for (int i = random.nextInt(1, 5); i > 0; i--) {
+      long delayMs = gracePeriod.toMillis() + random.nextLong(10_000);
+      scheduleWhileRunning(
+          delayMs, () -> sendWrite(added, added.clients.createRetry(value), MAX_RETRY_COUNT));
+      scheduleWhileRunning(delayMs + random.nextLong(1_000), () -> sendRead(added));
+    }
+  }
+
   /** New keys keep arriving and old ones become idle, so that later writes do not hide a loss. */
   private TrackedKey pickHotKey() {
     if (addsKeys && random.nextInt(20) == 0) {
@@ -406,6 +424,8 @@ final class Workload {
   private void injectClientFault(TrackedKey tracked) {
     if (faults.drawFault(Fault.LATE_RETRY, 0.1)) {
       sendWrite(tracked, tracked.clients.pickEarlierWrite(), 0);
+    } else if (addsKeys && faults.drawFault(Fault.LATE_RETRY, 0.03)) {
+      retryAroundEndOfPeriod();
     } else if (faults.drawFault(Fault.FALLING_SEQUENCE, 0.06)) {
       tracked.clients.lowerSequences();
       sendWrite(tracked, tracked.clients.createWrite(), 0);
