@@ -285,7 +285,7 @@ class FrameFuzzTest {
         node ->
             node.getContext()
                 .rpc()
-                .call(coordinator.getId(), ReplicaProtocol.MERGE_MARKER, marker, 1_000));
+                .call(coordinator.getId(), ReplicaProtocol.MERGE_ENTRY, marker, 1_000));
     stopped.cutPower();
     stopped.start();
     for (int sequence = 1; sequence <= 2_000; sequence++) {

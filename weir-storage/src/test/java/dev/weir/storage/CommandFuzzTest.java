@@ -56,7 +56,7 @@ class CommandFuzzTest extends StoreTestBase {
           state.versions().stream().allMatch(version -> version.expiresAtMs() <= nowMs);
       int oldEntryCount = state.countMetadataEntries();
       long replacedMarkerCount =
-          state.vector().countMarkers()
+          state.vector().countWriterEntries()
               - state.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
       // The limit counts at most 256 markers of replaced writes.
       int maxEntryCount =

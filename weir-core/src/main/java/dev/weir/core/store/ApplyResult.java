@@ -9,7 +9,7 @@ import dev.weir.protocol.SupersededTerm;
  * @param currentEpoch for {@link Status#SUPERSEDED}, the epoch of the replacing write
  * @param currentSequence for {@link Status#SUPERSEDED}, the sequence of the replacing write
  * @param term for {@link Status#SUPERSEDED}, how long the key remembers the replacing write
- * @param isOutlasted whether a copy on another node would leave a marker with a later bound. Such a
+ * @param isOutlasted whether a copy on another node would leave an entry with a later bound. Such a
  *     refusal counts for no quorum. It is not part of the peer format.
  */
 public record ApplyResult(

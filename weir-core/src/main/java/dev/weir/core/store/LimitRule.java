@@ -9,7 +9,7 @@ import dev.weir.core.version.Version;
  * Decides whether the client write {@code write}, which turns {@code current} into {@code merged},
  * exceeds a limit.
  *
- * <p>Invariant: no limit refuses a write that has the key's current context and adds no marker.
+ * <p>Invariant: no limit refuses a write that has the key's current context and adds no entry.
  */
 record LimitRule(
     KeyState current, KeyState merged, Version write, KeyLimits limits, ReadTime readTime) {
@@ -25,7 +25,7 @@ record LimitRule(
   boolean hasTooMuchMetadata() {
     int entryCount = merged.countMetadataEntries();
     boolean lowersSiblingCount = countSiblings(merged) < countSiblings(current);
-    return hasTooManyMarkers(lowersSiblingCount)
+    return hasTooManyEntries(lowersSiblingCount)
         || (entryCount > current.countMetadataEntries()
             && entryCount - countExemptEntries() > limits.maxEntryCount()
             && !lowersSiblingCount
@@ -33,25 +33,26 @@ record LimitRule(
   }
 
   /** New writers fill only half of the capacity, so that deletes and known writers have room. */
-  private boolean hasTooManyMarkers(boolean lowersSiblingCount) {
-    int markerCount = merged.vector().countMarkers();
+  private boolean hasTooManyEntries(boolean lowersSiblingCount) {
+    int entryCount = merged.vector().countWriterEntries();
     boolean usesReserve =
         lowersSiblingCount
             || !write.dot().actor().isWriter()
             || current.vector().isSuccessor(write.dot());
-    return markerCount > current.vector().countMarkers()
-        && markerCount > (usesReserve ? 2 : 1) * limits.getMaxMarkerCount();
+    return entryCount > current.vector().countWriterEntries()
+        && entryCount > (usesReserve ? 2 : 1) * limits.getMaxWriterEntryCount();
   }
 
   /**
-   * Counts the frozen ranges, and the markers of replaced writes beyond {@code
+   * Counts the frozen ranges, and the entries of replaced writes beyond {@code
    * retainedWriterCount}. No context reduces them, so they would refuse every write without one for
    * ever.
    */
   private long countExemptEntries() {
     long heldCount = current.versions().stream().filter(it -> it.dot().actor().isWriter()).count();
     return current.vector().countFrozenRanges()
-        + Math.max(0, current.vector().countMarkers() - heldCount - limits.retainedWriterCount());
+        + Math.max(
+            0, current.vector().countWriterEntries() - heldCount - limits.retainedWriterCount());
   }
 
   /** The last case is the current context of a key that has only expired values. */

@@ -11,9 +11,9 @@ import java.util.Comparator;
  * @param clusterId the cluster that accepted the writes, or {@link #THIS_CLUSTER}
  * @param lossEpoch for a generated actor, the latest acknowledged data loss of that cluster, or 0
  * @param format1BackupMs for a writer from a backup of format 1, the start of that backup, or 0.
- *     That format forgot permanent markers, so two of its backups are not one history.
+ *     That format forgot permanent entries, so two of its backups are not one history.
  * @param branch for a writer, negative if a restore brought back sequences that the cluster had
- *     lost, positive if they restarted below a marker of branch 0, or else 0. See {@link
+ *     lost, positive if they restarted below an entry of branch 0, or else 0. See {@link
  *     WriterBranches}.
  */
 public record ClusterOrigin(long clusterId, long lossEpoch, long format1BackupMs, int branch)

@@ -14,7 +14,7 @@ public final class ContextEntries {
     Actor writer = write.versions().get(0).dot().actor();
     return state.merge(write).vector().coverages.stream()
         .filter(coverage -> coverage instanceof WriterCoverage && !coverage.actor().equals(writer))
-        .flatMap(coverage -> ((WriterCoverage) coverage).markers.stream())
+        .flatMap(coverage -> ((WriterCoverage) coverage).entries.stream())
         .anyMatch(entry -> entry.localBoundMs() >= horizonMs && !hasBound(state.vector(), entry));
   }
 

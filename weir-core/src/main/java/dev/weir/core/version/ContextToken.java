@@ -15,14 +15,14 @@ import java.util.List;
  *
  * <p>Layout, in unpadded base64url: format version (1 byte), version vector, [signature (8 bytes)],
  * checksum (8 bytes). The checksum also covers the cluster id and the key, so a foreign token is
- * refused. Only a vector that could cover future writes has the signature, which 0.2.0 ignores.
+ * refused. Only a vector that could cover future writes has the signature.
  */
 public final class ContextToken {
   /**
    * A decoded token.
    *
    * @param isTrusted false if {@code context} needs {@link VersionVector#verifyAgainst}
-   * @param lacksBounds true for format 1, which also needs {@link VersionVector#adoptMarkers}
+   * @param lacksBounds true for format 1, which also needs {@link VersionVector#adoptEntries}
    */
   public record Decoded(VersionVector context, boolean isTrusted, boolean lacksBounds) {
     public Decoded(VersionVector context, boolean isTrusted) {

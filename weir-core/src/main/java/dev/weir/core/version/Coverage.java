@@ -30,7 +30,7 @@ public sealed interface Coverage permits WriterCoverage, RangeCoverage {
   /** Returns the highest {@link WriterEntry#localBoundMs} of the writes. */
   long getLocalBoundMs();
 
-  /** Returns the number of markers or ranges. */
+  /** Returns the number of entries or ranges. */
   int getEntryCount();
 
   /** Returns a hash of all but the actor. */

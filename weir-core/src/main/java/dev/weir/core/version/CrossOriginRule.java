@@ -31,36 +31,32 @@ public final class CrossOriginRule {
   /** Returns whether another origin of {@code state} has replaced {@code version}. */
   public static boolean isHidden(KeyState state, Version version) {
     return version.dot().actor().isWriter()
-        ? findHidingMarker(state, version) != null
+        ? findHidingEntry(state, version) != null
             || isEndedVersion(state, version)
             || isRetryOfHeldCopy(state, version)
         : isReplacedCopy(state, version);
   }
 
   /**
-   * Returns the marker of another origin that replaces {@code version}: that of a higher position
-   * or of a replaced copy, whose value had not expired when {@code version} was written. A later
-   * lower sequence is a restart.
+   * Returns the entry of another origin that replaces {@code version}: that of a higher position or
+   * of a replaced copy, whose value had not expired when {@code version} was written. A later lower
+   * sequence is a restart.
    */
-  public static @Nullable WriterEntry findHidingMarker(KeyState state, Version version) {
+  public static @Nullable WriterEntry findHidingEntry(KeyState state, Version version) {
     if (state.vector().hasOnlyActor(version.dot().actor())) {
       return null;
     }
-    var expiry = new MarkerExpiry(state);
+    var expiry = new EntryExpiry(state);
     WriterEntry hiding = null;
-    for (WriterEntry marker : listOtherMarkers(state, version.dot())) {
-      if ((hiding == null || marker.dot().comparePosition(hiding.dot()) > 0)
-          && replaces(state, marker, version)) {
+    for (WriterEntry entry : listOtherEntries(state, version.dot())) {
+      if ((hiding == null || entry.dot().comparePosition(hiding.dot()) > 0)
+          && replaces(state, entry, version)) {
         long graceMs =
-            marker.dot().comparePosition(version.dot()) == 0
-                ? getGraceMs(state, marker, version)
-                : 0;
+            entry.dot().comparePosition(version.dot()) == 0 ? getGraceMs(state, entry, version) : 0;
         long endMs =
-            isEnded(state, marker)
-                ? marker.timestampMs()
-                : expiry.getExpiryTimeMs(marker) + graceMs;
-        if (version.writtenAtMs() <= endMs || isMarkerOfCopy(state, marker, version)) {
-          hiding = marker;
+            isEnded(state, entry) ? entry.timestampMs() : expiry.getExpiryTimeMs(entry) + graceMs;
+        if (version.writtenAtMs() <= endMs || isEntryOfCopy(state, entry, version)) {
+          hiding = entry;
         }
       }
     }
@@ -68,10 +64,10 @@ public final class CrossOriginRule {
   }
 
   /**
-   * Returns a marker of another origin that is within its grace period, in which {@code write} may
+   * Returns an entry of another origin that is within its grace period, in which {@code write} may
    * be a delayed request. It only refuses writes, and none of a writer that has restarted already.
    */
-  public static @Nullable WriterEntry findRememberedMarker(KeyState state, Version write) {
+  public static @Nullable WriterEntry findRememberedEntry(KeyState state, Version write) {
     Actor actor = write.dot().actor();
     if (state.vector().hasOnlyActor(actor)) {
       return null;
@@ -82,28 +78,27 @@ public final class CrossOriginRule {
         latestWriteMs = Math.max(latestWriteMs, held.writtenAtMs());
       }
     }
-    var expiry = new MarkerExpiry(state);
-    for (WriterEntry marker : listOtherMarkers(state, write.dot())) {
-      long expiresAtMs = expiry.getExpiryTimeMs(marker);
-      if (follows(state, marker, write)
-          && !getOrigin(marker).isFormat1()
+    var expiry = new EntryExpiry(state);
+    for (WriterEntry entry : listOtherEntries(state, write.dot())) {
+      long expiresAtMs = expiry.getExpiryTimeMs(entry);
+      if (follows(state, entry, write)
+          && !getOrigin(entry).isFormat1()
           && latestWriteMs <= expiresAtMs
-          && write.writtenAtMs() - getGraceMs(state, marker, write) <= expiresAtMs
-          && !WriterBranches.hasRestart(state, marker)
-          && !WriterBranches.isUnroutedCopy(state, marker, write)) {
-        return marker;
+          && write.writtenAtMs() - getGraceMs(state, entry, write) <= expiresAtMs
+          && !WriterBranches.hasRestart(state, entry)
+          && !WriterBranches.isUnroutedCopy(state, entry, write)) {
+        return entry;
       }
     }
     return null;
   }
 
-  /** A marker without its version counts as having the TTL of {@code version}. */
-  private static long getGraceMs(KeyState state, WriterEntry marker, Version version) {
-    long ttlMs = Objects.requireNonNullElse(state.findVersion(marker.dot()), version).getTtlMs();
-    return marker.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME
-            || marker.boundMs() == Bounds.PERMANENT
+  /** An entry without its version counts as having the TTL of {@code version}. */
+  private static long getGraceMs(KeyState state, WriterEntry entry, Version version) {
+    long ttlMs = Objects.requireNonNullElse(state.findVersion(entry.dot()), version).getTtlMs();
+    return entry.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME || entry.boundMs() == Bounds.PERMANENT
         ? 0
-        : Math.max(0, Math.max(0, marker.boundMs() - marker.timestampMs()) - ttlMs);
+        : Math.max(0, Math.max(0, entry.boundMs() - entry.timestampMs()) - ttlMs);
   }
 
   /** A retry extends no TTL. The same write after the first one's bound is a new write. */
@@ -111,12 +106,12 @@ public final class CrossOriginRule {
     for (Coverage other : state.vector().listOtherOrigins(version.dot().actor())) {
       Dot dot = version.dot().withOrigin(other.actor().origin());
       Version copy = state.findVersion(dot);
-      WriterEntry marker = state.vector().findEntry(dot);
+      WriterEntry entry = state.vector().findEntry(dot);
       if (copy != null
-          && marker != null
+          && entry != null
           && copy.getTtlMs() >= version.getTtlMs()
           && copy.expiresAtMs() < version.expiresAtMs()
-          && version.writtenAtMs() <= copy.expiresAtMs() + getGraceMs(state, marker, version)) {
+          && version.writtenAtMs() <= copy.expiresAtMs() + getGraceMs(state, entry, version)) {
         return true;
       }
     }
@@ -141,20 +136,20 @@ public final class CrossOriginRule {
     if (!version.dot().actor().isWriter()) {
       return isReplacedCopy(state, version);
     }
-    return listOtherMarkers(state, version.dot()).stream()
-        .filter(marker -> replaces(state, marker, version))
+    return listOtherEntries(state, version.dot()).stream()
+        .filter(entry -> replaces(state, entry, version))
         .anyMatch(
-            marker ->
-                (marker.boundMs() == Bounds.PERMANENT && !getOrigin(marker).isFormat1())
-                    || wasWrittenAfterRestore(state, marker, version));
+            entry ->
+                (entry.boundMs() == Bounds.PERMANENT && !getOrigin(entry).isFormat1())
+                    || wasWrittenAfterRestore(state, entry, version));
   }
 
   /** Both timestamps are this cluster's, since a restore stamps the versions that it brings. */
   private static boolean wasWrittenAfterRestore(
-      KeyState state, WriterEntry marker, Version version) {
-    Version successor = getOrigin(marker).isForeign() ? null : state.findVersion(marker.dot());
+      KeyState state, WriterEntry entry, Version version) {
+    Version successor = getOrigin(entry).isForeign() ? null : state.findVersion(entry.dot());
     return successor != null
-        && Math.min(marker.timestampMs(), successor.timestampMs()) > version.timestampMs();
+        && Math.min(entry.timestampMs(), successor.timestampMs()) > version.timestampMs();
   }
 
   /** Returns {@code state}'s versions among {@code candidates} that a read may show. */
@@ -173,7 +168,7 @@ public final class CrossOriginRule {
 
   /**
    * Returns the time until which the entries of an actor id must stay, in all origins, because they
-   * hide or spare a version, or end a marker. The keys have the origin {@link ClusterOrigin#LOCAL}.
+   * hide or spare a version, or end an entry. The keys have the origin {@link ClusterOrigin#LOCAL}.
    */
   static Map<Actor, Long> computeRetentionTimesMs(KeyState state) {
     if (!state.vector().hasSharedActorId()) {
@@ -189,7 +184,7 @@ public final class CrossOriginRule {
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
         Actor id = writer.actor().withOrigin(ClusterOrigin.LOCAL);
-        writer.markers.stream()
+        writer.entries.stream()
             .filter(it -> isEnded(state, it))
             .forEach(it -> timesMs.merge(id, it.localBoundMs(), Math::max));
       }
@@ -198,31 +193,31 @@ public final class CrossOriginRule {
   }
 
   private static boolean hasUnroutedCopy(KeyState state, Version version) {
-    return listOtherMarkers(state, version.dot()).stream()
+    return listOtherEntries(state, version.dot()).stream()
         .anyMatch(
             it -> follows(state, it, version) && WriterBranches.isUnroutedCopy(state, it, version));
   }
 
-  private static boolean replaces(KeyState state, WriterEntry marker, Version version) {
-    return follows(state, marker, version)
-        && !WriterBranches.isRestart(state, marker, version)
-        && !WriterBranches.isUnroutedCopy(state, marker, version);
+  private static boolean replaces(KeyState state, WriterEntry entry, Version version) {
+    return follows(state, entry, version)
+        && !WriterBranches.isRestart(state, entry, version)
+        && !WriterBranches.isUnroutedCopy(state, entry, version);
   }
 
-  private static boolean follows(KeyState state, WriterEntry marker, Version version) {
-    int order = marker.dot().comparePosition(version.dot());
+  private static boolean follows(KeyState state, WriterEntry entry, Version version) {
+    int order = entry.dot().comparePosition(version.dot());
     return order > 0
         || (order == 0
-            && marker.dot().digest() == version.dot().digest()
-            && !state.hasVersion(marker.dot()));
+            && entry.dot().digest() == version.dot().digest()
+            && !state.hasVersion(entry.dot()));
   }
 
-  /** Two markers with one timestamp come from one request, which a restore has copied. */
-  private static boolean isMarkerOfCopy(KeyState state, WriterEntry marker, Version version) {
+  /** Two entries with one timestamp come from one request, which a restore has copied. */
+  private static boolean isEntryOfCopy(KeyState state, WriterEntry entry, Version version) {
     WriterEntry own = state.vector().findEntry(version.dot());
     return own != null
-        && own.timestampMs() == marker.timestampMs()
-        && own.dot().comparePosition(marker.dot()) == 0;
+        && own.timestampMs() == entry.timestampMs()
+        && own.dot().comparePosition(entry.dot()) == 0;
   }
 
   /** A generated dot is never reused, so its range is exact in every origin. */
@@ -237,19 +232,19 @@ public final class CrossOriginRule {
   }
 
   private static boolean isEndedVersion(KeyState state, Version version) {
-    WriterEntry marker =
+    WriterEntry entry =
         version.dot().actor().origin().isFormat1() ? state.vector().findEntry(version.dot()) : null;
-    return marker != null && isEnded(state, marker);
+    return entry != null && isEnded(state, entry);
   }
 
   /**
    * Format 1 forgot a replaced value together with its successor. A later, lower sequence in a
    * later state of the same cluster proves that.
    */
-  private static boolean isEnded(KeyState state, WriterEntry marker) {
-    ClusterOrigin origin = getOrigin(marker);
+  private static boolean isEnded(KeyState state, WriterEntry entry) {
+    ClusterOrigin origin = getOrigin(entry);
     return origin.isFormat1()
-        && listOtherMarkers(state, marker.dot()).stream()
+        && listOtherEntries(state, entry.dot()).stream()
             .filter(it -> getOrigin(it).clusterId() == origin.clusterId())
             .filter(
                 it ->
@@ -257,21 +252,21 @@ public final class CrossOriginRule {
                         || getOrigin(it).format1BackupMs() > origin.format1BackupMs())
             .anyMatch(
                 it ->
-                    it.dot().comparePosition(marker.dot()) < 0
-                        && it.timestampMs() > marker.timestampMs());
+                    it.dot().comparePosition(entry.dot()) < 0
+                        && it.timestampMs() > entry.timestampMs());
   }
 
-  static List<WriterEntry> listOtherMarkers(KeyState state, Dot dot) {
-    List<WriterEntry> markers = new ArrayList<>();
+  static List<WriterEntry> listOtherEntries(KeyState state, Dot dot) {
+    List<WriterEntry> entries = new ArrayList<>();
     for (Coverage other : state.vector().listOtherOrigins(dot.actor())) {
       if (other instanceof WriterCoverage writer) {
-        markers.addAll(writer.markers);
+        entries.addAll(writer.entries);
       }
     }
-    return markers;
+    return entries;
   }
 
-  private static ClusterOrigin getOrigin(WriterEntry marker) {
-    return marker.dot().actor().origin();
+  private static ClusterOrigin getOrigin(WriterEntry entry) {
+    return entry.dot().actor().origin();
   }
 }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * <p>A write that was already replaced gets a finite bound, as if it had a TTL. Other replicas may
- * have collected it, and a permanent marker on one replica alone would replace a restarted sequence
+ * have collected it, and a permanent entry on one replica alone would replace a restarted sequence
  * that they acknowledge.
  */
 public final class Format1 {
@@ -84,14 +84,14 @@ public final class Format1 {
           actor, KeyStateCodec.decodeLimits(input, entryCounter), updatedAtMs, boundMs);
     }
     long sequence = readNonNegative(input);
-    List<WriterEntry> markers = new ArrayList<>();
+    List<WriterEntry> entries = new ArrayList<>();
     for (int i = Wire.readCount(input); i > 0; i--) {
       entryCounter.accept(1);
       var dot = new Dot(actor, sequence, input.readLong());
-      KeyStateCodec.appendMarker(markers, new WriterEntry(dot, updatedAtMs, boundMs));
+      KeyStateCodec.appendEntry(entries, new WriterEntry(dot, updatedAtMs, boundMs));
     }
-    requireValid(!markers.isEmpty(), "no digest");
-    return WriterCoverage.of(markers);
+    requireValid(!entries.isEmpty(), "no digest");
+    return WriterCoverage.of(entries);
   }
 
   /** A writer's version has the horizon 0 until its migration. */
@@ -99,7 +99,7 @@ public final class Format1 {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
     Dot dot =
         coverage instanceof WriterCoverage writer
-            ? writer.markers.get(Wire.readVarInt(input)).dot()
+            ? writer.entries.get(Wire.readVarInt(input)).dot()
             : new Dot(coverage.actor(), Wire.readVarLong(input), 0);
     long timestampMs = Wire.readVarLong(input);
     long horizonMs = dot.actor().isWriter() ? 0 : timestampMs;

@@ -67,8 +67,8 @@ public final class Format4 {
     if (left instanceof WriterCoverage writer && right instanceof WriterCoverage other) {
       return WriterCoverage.of(
           SortedLists.mergeLists(
-              writer.markers,
-              other.markers,
+              writer.entries,
+              other.entries,
               Comparator.comparing(WriterEntry::dot),
               Format4::mergeEntries));
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A dotted version vector set: the state of one key, or one write to it. Immutable.
  *
- * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} has a marker or a range for
+ * <p>Invariant: {@code versions} is sorted by dot, and {@code vector} has an entry or a range for
  * each of them. A version that is covered but not held has been replaced.
  *
  * <p>Code on the write path loops over these lists by index: the JIT compiler does not remove their
@@ -51,10 +51,10 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     if (!version.dot().actor().isWriter() || version.expiresAtMs() == Version.NEVER_EXPIRES) {
       return ofWrite(version, boundMs, context);
     }
-    var marker =
+    var entry =
         new WriterEntry(
             version.dot(), version.timestampMs(), boundMs, boundMs, version.expiresAtMs());
-    return ofEntry(version, WriterCoverage.of(marker), context);
+    return ofEntry(version, WriterCoverage.of(entry), context);
   }
 
   private static KeyState ofEntry(Version version, Coverage entry, VersionVector context) {
@@ -67,8 +67,8 @@ public record KeyState(VersionVector vector, List<Version> versions) {
    * clock: see {@link StateJoin}. Where both hold an equal version, the result has this state's
    * object.
    *
-   * <p>The exception is a writer floor of release 0.2.0. A write that meets a higher marker before
-   * the floor that drops that marker leaves no trace. It is then absent but not replaced, so the
+   * <p>The exception is a writer floor of release 0.2.0. A write that meets a higher entry before
+   * the floor that drops that entry leaves no trace. It is then absent but not replaced, so the
    * next merge of that write gives the order-independent result.
    *
    * @return this object if {@code other} adds nothing
@@ -112,9 +112,9 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   }
 
   /**
-   * Returns this state with its floors raised to {@code floors}, and without the markers, ranges
-   * and versions below them. A retry can be later than its marker, and a floor that drops the
-   * marker replaces both.
+   * Returns this state with its floors raised to {@code floors}, and without the entries, ranges
+   * and versions below them. A retry can be later than its entry, and a floor that drops the entry
+   * replaces both.
    *
    * @return this object if that changes nothing
    */
@@ -155,7 +155,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
 
   /**
    * A value whose bound {@code watermarkMs} has passed is expired whatever wall time says, because
-   * the marker of a write that replaced it may be collected.
+   * the entry of a write that replaced it may be collected.
    */
   public KeyState dropPassedVersions(long watermarkMs) {
     return hasExpiringVersion() ? StateCollector.dropPassedVersions(this, watermarkMs) : this;
@@ -258,7 +258,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return index < 0 ? null : versions.get(index);
   }
 
-  /** Throws {@link IllegalStateException} if a version lacks its marker or range. */
+  /** Throws {@link IllegalStateException} if a version lacks its entry or range. */
   public void checkInvariant() {
     for (int i = 0; i < versions.size(); i++) {
       if (!vector.hasEntry(versions.get(i))) {
@@ -285,7 +285,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
     return count;
   }
 
-  /** Counts the versions, markers and ranges, which determine the cost of an operation. */
+  /** Counts the versions, entries and ranges, which determine the cost of an operation. */
   public int countMetadataEntries() {
     return versions.size() + vector.countEntries();
   }

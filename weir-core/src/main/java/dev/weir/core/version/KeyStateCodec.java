@@ -16,17 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * state    = 0x00, 0x02, (vector, version count, version...  |  single)
- * single   = 0x02, 0x20, id length, id, marker without expiry, version without indexes
+ * single   = 0x02, 0x20, id length, id, entry without expiry, version without indexes
  * vector   = 2 * actor count + has floors, [floors], coverage...
  * floors   = generated floor, writer floor, bound  |  0, 0, floor count, floor...
  * floor    = origin, generated floor, writer floor, bound, [local bound, wall time]
  * origin   = cluster id (8 bytes), loss epoch, start of the backup of format 1
- * coverage = flags (1 byte), id length, id, [origin], (marker count, marker... | ranges)
- * marker   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
+ * coverage = flags (1 byte), id length, id, [origin], (entry count, entry... | ranges)
+ * entry   = epoch, sequence, digest, timestamp, bound (0: permanent), [local bound], [expiry],
  *            [cover bound], [copy time], [removed until, has lifetime (1 byte), [lifetime]]
  * lifetime = write stamp, [write time - write stamp], TTL + 1, is unconfirmed (1 byte), arrival delay
  * ranges   = limit count, limit..., latest horizon, bound (0: permanent), [local bound], [copy time]
- * version  = actor index, (marker index | counter), [timestamp - marker's timestamp or 0],
+ * version  = actor index, (entry index | counter), [timestamp - entry's timestamp or 0],
  *            [horizon - timestamp], [write time - timestamp], TTL + 1 (0: none), kind (1 byte),
  *            [arrival delay], [timeline tag (4 bytes)], [copy age (8 bytes)], payload
  * payload  = value length, (value | location | nothing); present for kind VALUE only
@@ -55,13 +55,13 @@ public enum KeyStateCodec implements Codec<KeyState> {
   private static final int WRITER_FLAG = 0x01;
   private static final int ORIGIN_FLAG = 0x02;
 
-  /** Each marker has its expiry time. */
+  /** Each entry has its expiry time. */
   private static final int EXPIRY_FLAG = 0x04;
 
-  /** Each marker has its cover bound. */
+  /** Each entry has its cover bound. */
   private static final int COVER_BOUND_FLAG = 0x08;
 
-  /** Each marker has its copy time. Release 0.4.0 cannot decode this. */
+  /** Each entry has its copy time. Release 0.4.0 cannot decode this. */
   private static final int COPY_TIME_FLAG = 0x10;
 
   /** Each entry, or the ranges, has a local bound although the origin is not foreign. */
@@ -70,7 +70,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   /** Each entry has {@link WriterEntry#removedUntilMs} and {@link WriterEntry#lifetime}. */
   private static final int REMOVAL_FLAG = 0x80;
 
-  /** Starts a state of one marker and its version. No vector starts with these bytes. */
+  /** Starts a state of one entry and its version. No vector starts with these bytes. */
   private static final short SINGLE_WRITE_TAG = 0x0220;
 
   private static final Version.Kind[] KINDS = Version.Kind.values();
@@ -89,11 +89,11 @@ public enum KeyStateCodec implements Codec<KeyState> {
   @Override
   public void encode(KeyState state, ByteBuf output) {
     output.writeShort(HEADER);
-    WriterEntry marker = findSingleMarker(state);
-    if (marker != null) {
-      Wire.writeBytes(output.writeShort(SINGLE_WRITE_TAG), marker.dot().actor().id());
-      encodeMarker(marker, WRITER_FLAG, output);
-      encodeTimesAndPayload(state.versions().get(0), marker.timestampMs(), output);
+    WriterEntry entry = findSingleEntry(state);
+    if (entry != null) {
+      Wire.writeBytes(output.writeShort(SINGLE_WRITE_TAG), entry.dot().actor().id());
+      encodeEntry(entry, WRITER_FLAG, output);
+      encodeTimesAndPayload(state.versions().get(0), entry.timestampMs(), output);
       return;
     }
     encodeVector(state.vector(), output);
@@ -108,17 +108,17 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   /** Returns the only entry of {@code state}, if its only version has the same expiry time. */
-  private static @Nullable WriterEntry findSingleMarker(KeyState state) {
+  private static @Nullable WriterEntry findSingleEntry(KeyState state) {
     VersionVector vector = state.vector();
     return state.versions().size() == 1
             && vector.coverages.size() == 1
             && vector.floors.isEmpty()
             && vector.coverages.get(0) instanceof WriterCoverage writer
-            && writer.markers.size() == 1
+            && writer.entries.size() == 1
             && writer.actor().origin().isLocal()
-            && getMarkerFlags(writer) == EXPIRY_FLAG
-            && writer.markers.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
-        ? writer.markers.get(0)
+            && getEntryFlags(writer) == EXPIRY_FLAG
+            && writer.entries.get(0).expiresAtMs() == state.versions().get(0).expiresAtMs()
+        ? writer.entries.get(0)
         : null;
   }
 
@@ -132,9 +132,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     Wire.writeVarLong(output, actorIndex);
     long baseMs = 0;
     if (vector.coverages.get(actorIndex) instanceof WriterCoverage writer) {
-      int markerIndex = writer.findIndex(dot);
-      Wire.writeVarLong(output, markerIndex);
-      baseMs = writer.markers.get(markerIndex).timestampMs();
+      int entryIndex = writer.findIndex(dot);
+      Wire.writeVarLong(output, entryIndex);
+      baseMs = writer.entries.get(entryIndex).timestampMs();
     } else {
       Wire.writeVarLong(output, dot.sequence());
     }
@@ -182,7 +182,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   /**
-   * {@code entryCounter} gets each count of versions, markers or ranges before they are decoded.
+   * {@code entryCounter} gets each count of versions, entries or ranges before they are decoded.
    */
   public KeyState decode(ByteBuf input, IntConsumer entryCounter) {
     if (Format1.isFormatOf(input)) {
@@ -215,13 +215,13 @@ public enum KeyStateCodec implements Codec<KeyState> {
     long boundMs = readOptionalTime(input);
     Version version = decodeTimesAndPayload(dot, timestampMs, input);
     requireValid(version.horizonMs() <= boundMs, "uncovered dot");
-    var marker = new WriterEntry(dot, timestampMs, boundMs, boundMs, version.expiresAtMs());
-    return new KeyState(VersionVector.of(WriterCoverage.of(marker)), List.of(version));
+    var entry = new WriterEntry(dot, timestampMs, boundMs, boundMs, version.expiresAtMs());
+    return new KeyState(VersionVector.of(WriterCoverage.of(entry)), List.of(version));
   }
 
-  /** A version names its marker by index, and 0.2.0 could store a marker that another outlasts. */
+  /** A version names its entry by index, and 0.2.0 could store an entry that another outlasts. */
   private static KeyState createState(VersionVector encodedVector, List<Version> versions) {
-    VersionVector vector = encodedVector.pruneMarkers();
+    VersionVector vector = encodedVector.pruneEntries();
     var state = new KeyState(vector, versions);
     return vector.countEntries() == encodedVector.countEntries()
         ? state
@@ -232,9 +232,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
     Coverage coverage = vector.coverages.get(Wire.readVarInt(input));
     Version version;
     if (coverage instanceof WriterCoverage writer) {
-      WriterEntry marker = writer.markers.get(Wire.readVarInt(input));
-      requireValid(!marker.isPartlyRemoved(), "version of a superseded entry");
-      version = decodeTimesAndPayload(marker.dot(), marker.timestampMs(), input);
+      WriterEntry entry = writer.entries.get(Wire.readVarInt(input));
+      requireValid(!entry.isPartlyRemoved(), "version of a superseded entry");
+      version = decodeTimesAndPayload(entry.dot(), entry.timestampMs(), input);
     } else {
       version =
           decodeTimesAndPayload(new Dot(coverage.actor(), Wire.readVarLong(input), 0), 0, input);
@@ -326,7 +326,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
     ClusterOrigin origin = coverage.actor().origin();
     int flags = origin.isLocal() ? 0 : ORIGIN_FLAG;
     if (coverage instanceof WriterCoverage writer) {
-      flags |= WRITER_FLAG | getMarkerFlags(writer);
+      flags |= WRITER_FLAG | getEntryFlags(writer);
     } else if (!origin.isForeign() && coverage.getLocalBoundMs() != coverage.getBoundMs()) {
       flags |= LOCAL_BOUND_FLAG;
     }
@@ -335,9 +335,9 @@ public enum KeyStateCodec implements Codec<KeyState> {
       ClusterOrigin.CODEC.encode(origin, output);
     }
     if (coverage instanceof WriterCoverage writer) {
-      Wire.writeVarLong(output, writer.markers.size());
-      for (int i = 0; i < writer.markers.size(); i++) {
-        encodeMarker(writer.markers.get(i), flags, output);
+      Wire.writeVarLong(output, writer.entries.size());
+      for (int i = 0; i < writer.entries.size(); i++) {
+        encodeEntry(writer.entries.get(i), flags, output);
       }
       return;
     }
@@ -356,42 +356,42 @@ public enum KeyStateCodec implements Codec<KeyState> {
     }
   }
 
-  private static int getMarkerFlags(WriterCoverage writer) {
+  private static int getEntryFlags(WriterCoverage writer) {
     int flags = 0;
-    for (int i = 0; i < writer.markers.size(); i++) {
-      WriterEntry marker = writer.markers.get(i);
-      flags |= marker.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
-      flags |= marker.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
-      flags |= marker.hasCopyTime() ? COPY_TIME_FLAG : 0;
-      flags |= marker.isPartlyRemoved() ? REMOVAL_FLAG : 0;
-      if (marker.localBoundMs() != marker.boundMs() && !writer.actor().origin().isForeign()) {
+    for (int i = 0; i < writer.entries.size(); i++) {
+      WriterEntry entry = writer.entries.get(i);
+      flags |= entry.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME ? 0 : EXPIRY_FLAG;
+      flags |= entry.hasLimitedCoverBound() ? COVER_BOUND_FLAG : 0;
+      flags |= entry.hasCopyTime() ? COPY_TIME_FLAG : 0;
+      flags |= entry.isPartlyRemoved() ? REMOVAL_FLAG : 0;
+      if (entry.localBoundMs() != entry.boundMs() && !writer.actor().origin().isForeign()) {
         flags |= LOCAL_BOUND_FLAG;
       }
     }
     return flags;
   }
 
-  private static void encodeMarker(WriterEntry marker, int flags, ByteBuf output) {
-    Wire.writeVarLong(output, marker.dot().epoch());
-    Wire.writeVarLong(output, marker.dot().sequence());
-    output.writeLong(marker.dot().digest());
-    Wire.writeVarLong(output, marker.timestampMs());
-    writeOptionalTime(output, marker.boundMs());
-    if (hasLocalBound(marker.dot().actor(), flags)) {
-      writeOptionalTime(output, marker.localBoundMs());
+  private static void encodeEntry(WriterEntry entry, int flags, ByteBuf output) {
+    Wire.writeVarLong(output, entry.dot().epoch());
+    Wire.writeVarLong(output, entry.dot().sequence());
+    output.writeLong(entry.dot().digest());
+    Wire.writeVarLong(output, entry.timestampMs());
+    writeOptionalTime(output, entry.boundMs());
+    if (hasLocalBound(entry.dot().actor(), flags)) {
+      writeOptionalTime(output, entry.localBoundMs());
     }
     if ((flags & EXPIRY_FLAG) != 0) {
-      Wire.writeVarLong(output, marker.expiresAtMs());
+      Wire.writeVarLong(output, entry.expiresAtMs());
     }
     if ((flags & COVER_BOUND_FLAG) != 0) {
-      writeOptionalTime(output, marker.coverBoundMs());
+      writeOptionalTime(output, entry.coverBoundMs());
     }
     if ((flags & COPY_TIME_FLAG) != 0) {
-      writeOptionalTime(output, marker.copiedAtMs());
+      writeOptionalTime(output, entry.copiedAtMs());
     }
     if ((flags & REMOVAL_FLAG) != 0) {
-      writeOptionalTime(output, marker.removedUntilMs());
-      encodeLifetime(marker.lifetime(), output);
+      writeOptionalTime(output, entry.removedUntilMs());
+      encodeLifetime(entry.lifetime(), output);
     }
   }
 
@@ -420,7 +420,7 @@ public enum KeyStateCodec implements Codec<KeyState> {
   }
 
   static VersionVector decodeVector(ByteBuf input) {
-    return decodeUnprunedVector(input, NO_ENTRY_LIMIT).pruneMarkers();
+    return decodeUnprunedVector(input, NO_ENTRY_LIMIT).pruneEntries();
   }
 
   private static VersionVector decodeUnprunedVector(ByteBuf input, IntConsumer entryCounter) {
@@ -494,28 +494,28 @@ public enum KeyStateCodec implements Codec<KeyState> {
       long copiedAtMs = actor.origin().isForeign() ? readNonNegative(input) : 0;
       return new RangeCoverage(actor, limits, latestTimeMs, boundMs, localBoundMs, copiedAtMs);
     }
-    int markerCount = Wire.readCount(input);
-    requireValid(markerCount > 0, "no marker");
-    entryCounter.accept(markerCount);
-    if (markerCount == 1) {
-      return WriterCoverage.of(decodeMarker(actor, flags, input));
+    int entryCount = Wire.readCount(input);
+    requireValid(entryCount > 0, "no entry");
+    entryCounter.accept(entryCount);
+    if (entryCount == 1) {
+      return WriterCoverage.of(decodeEntry(actor, flags, input));
     }
-    List<WriterEntry> markers = new ArrayList<>(Math.min(markerCount, 8));
-    for (int i = 0; i < markerCount; i++) {
-      appendMarker(markers, decodeMarker(actor, flags, input));
+    List<WriterEntry> entries = new ArrayList<>(Math.min(entryCount, 8));
+    for (int i = 0; i < entryCount; i++) {
+      appendEntry(entries, decodeEntry(actor, flags, input));
     }
-    return WriterCoverage.ofUnpruned(markers);
+    return WriterCoverage.ofUnpruned(entries);
   }
 
-  static void appendMarker(List<WriterEntry> markers, WriterEntry next) {
+  static void appendEntry(List<WriterEntry> entries, WriterEntry next) {
     requireValid(
-        markers.isEmpty()
-            || markers.get(markers.size() - 1).dot().compareWithinActor(next.dot()) < 0,
-        "marker order");
-    markers.add(next);
+        entries.isEmpty()
+            || entries.get(entries.size() - 1).dot().compareWithinActor(next.dot()) < 0,
+        "entry order");
+    entries.add(next);
   }
 
-  private static WriterEntry decodeMarker(Actor actor, int flags, ByteBuf input) {
+  private static WriterEntry decodeEntry(Actor actor, int flags, ByteBuf input) {
     Dot dot = decodeDot(actor, input);
     long timestampMs = readNonNegative(input);
     long boundMs = readOptionalTime(input);

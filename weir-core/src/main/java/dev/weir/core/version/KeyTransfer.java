@@ -66,7 +66,7 @@ public final class KeyTransfer {
     if (findMissingValue(goal).isEmpty()) {
       delta = delta.merge(StateParts.omitValues(goal));
       known = previous.merge(delta.toMetadata());
-      // Its floors can drop the marker that had replaced a value for the receiver.
+      // Its floors can drop the entry that had replaced a value for the receiver.
       isComplete = findMissingValue(goal).isEmpty();
     } else if (isTargetMissing && findMissingValue(goal).equals(target)) {
       throw new OperationException("the source did not send a value that it lists");

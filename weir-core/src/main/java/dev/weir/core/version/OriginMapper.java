@@ -68,19 +68,19 @@ public final class OriginMapper {
           origin.isForeign() ? ranges.copiedAtMs() : 0);
     }
     return WriterCoverage.of(
-        ((WriterCoverage) coverage).markers.stream().map(it -> moveMarker(it, origin)).toList());
+        ((WriterCoverage) coverage).entries.stream().map(it -> moveEntry(it, origin)).toList());
   }
 
-  private static WriterEntry moveMarker(WriterEntry marker, ClusterOrigin origin) {
+  private static WriterEntry moveEntry(WriterEntry entry, ClusterOrigin origin) {
     return new WriterEntry(
-        marker.dot().withOrigin(origin),
-        marker.timestampMs(),
-        marker.boundMs(),
-        marker.localBoundMs(),
-        marker.expiresAtMs(),
-        marker.coverBoundMs(),
-        marker.copiedAtMs(),
-        marker.removedUntilMs(),
-        marker.lifetime());
+        entry.dot().withOrigin(origin),
+        entry.timestampMs(),
+        entry.boundMs(),
+        entry.localBoundMs(),
+        entry.expiresAtMs(),
+        entry.coverBoundMs(),
+        entry.copiedAtMs(),
+        entry.removedUntilMs(),
+        entry.lifetime());
   }
 }

@@ -36,17 +36,17 @@ public final class OriginRules {
     if (!joined.vector().hasOrigins()) {
       return null;
     }
-    WriterEntry entry = CrossOriginRule.findHidingMarker(joined, write);
+    WriterEntry entry = CrossOriginRule.findHidingEntry(joined, write);
     // A replica with a later watermark may have collected the restart, and would free the write.
     return entry == null && WriterBranches.continuesRestart(current, write)
-        ? CrossOriginRule.findHidingMarker(current.collect(write.horizonMs()), write)
+        ? CrossOriginRule.findHidingEntry(current.collect(write.horizonMs()), write)
         : entry;
   }
 
   /** Returns an entry of another origin that refuses {@code write} only in its grace period. */
   public static @Nullable WriterEntry findEndingEntry(KeyState current, Version write) {
     return current.vector().hasOrigins()
-        ? CrossOriginRule.findRememberedMarker(current, write)
+        ? CrossOriginRule.findRememberedEntry(current, write)
         : null;
   }
 

@@ -98,7 +98,7 @@ final class PreservedCopies {
         && successorDot.actor().origin().isLocal()
         && !operand.hasVersion(successorDot)
         && operand.vector().findCoverage(successorDot.actor()) instanceof WriterCoverage writer) {
-      for (WriterEntry original : writer.markers) {
+      for (WriterEntry original : writer.entries) {
         Version copy = joined.findVersion(toDotWithoutWriter(original.dot()));
         if (copy != null
             && successorDot.comparePosition(original.dot()) > 0

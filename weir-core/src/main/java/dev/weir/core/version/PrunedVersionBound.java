@@ -8,9 +8,9 @@ package dev.weir.core.version;
  * reflected every acknowledged write of the current loss epoch below the watermark, so a floor
  * covers none unseen.
  *
- * <p>Only release 0.2.0 raises {@code writerMs}, because a retry of a dropped marker's write counts
- * as a new write. Invariant: a marker below that floor has no effect, whichever side of a merge
- * holds it. A state with the floor accepts a lower sequence of that writer, which the marker must
+ * <p>Only release 0.2.0 raises {@code writerMs}, because a retry of a dropped entry's write counts
+ * as a new write. Invariant: an entry below that floor has no effect, whichever side of a merge
+ * holds it. A state with the floor accepts a lower sequence of that writer, which the entry must
  * not replace later.
  *
  * @param boundMs the highest bound of the dropped actors

@@ -56,7 +56,7 @@ public record PrunedVersionBounds(List<PrunedVersionBound> entries) {
     return entries.isEmpty();
   }
 
-  /** The timestamp of a foreign writer's version is this cluster's, so only its marker counts. */
+  /** The timestamp of a foreign writer's version is this cluster's, so only its entry counts. */
   public boolean covers(Version version) {
     Actor actor = version.dot().actor();
     return getTimeMs(version) < getLimitMs(actor)

@@ -77,7 +77,7 @@ public final class ReadContext {
         removeVersions(
             omitOldActors(floored, limits.retainedWriterCount(), floorOrigin, copies), isHidden);
     if (hasSharedActorId) {
-      context = WriterBranches.omitEndedMarkers(collected, context);
+      context = WriterBranches.omitEndedEntries(collected, context);
     }
     return context.countEntries() <= Limits.MAX_CONTEXT_ENTRY_COUNT
         ? context.removeLifetimes()
@@ -189,7 +189,7 @@ public final class ReadContext {
     return new VersionVector(coverages, vector.floors);
   }
 
-  /** The marker of its original also replaces a copy: see {@link PreservedCopies}. */
+  /** The entry of its original also replaces a copy: see {@link PreservedCopies}. */
   private static Stream<Dot> streamCoveringDots(KeyState state, Version version) {
     Dot original = PreservedCopies.findOriginalDot(version.dot());
     return original == null || state.hasVersion(original)
@@ -204,7 +204,7 @@ public final class ReadContext {
     }
     Set<Dot> dots = Set.copyOf(sortedDots);
     return ((WriterCoverage) coverage)
-        .removeMarkers(marker -> dots.contains(marker.dot()), state::hasVersion);
+        .removeEntries(entry -> dots.contains(entry.dot()), state::hasVersion);
   }
 
   /** Covers the versions, values first, but not the writes that are already replaced. */

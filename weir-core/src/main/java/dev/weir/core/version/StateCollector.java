@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: while a key remembers anything, collection keeps its <em>last version</em>, the one
  * with the highest bound. Time buckets have terms for versions only, so a comparison by time finds
- * the markers through it, and a deleted key needs no further collection.
+ * the entries through it, and a deleted key needs no further collection.
  */
 final class StateCollector {
   private final KeyState state;
@@ -47,19 +47,19 @@ final class StateCollector {
     return state.retainVersions(version -> getBoundMs(state.vector(), version) >= watermarkMs);
   }
 
-  /** Drops the markers, ranges and floors below {@code watermarkMs} that no version needs. */
+  /** Drops the entries, ranges and floors below {@code watermarkMs} that no version needs. */
   private KeyState dropUnusedEntries(KeyState retained, long watermarkMs) {
     Set<Actor> actors =
         retained.versions().stream().map(it -> it.dot().actor()).collect(Collectors.toSet());
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        List<WriterEntry> markers =
-            writer.markers.stream()
+        List<WriterEntry> entries =
+            writer.entries.stream()
                 .filter(it -> getEndMs(it) >= watermarkMs || retained.hasVersion(it.dot()))
                 .toList();
-        if (!markers.isEmpty()) {
-          coverages.add(WriterCoverage.of(markers));
+        if (!entries.isEmpty()) {
+          coverages.add(WriterCoverage.of(entries));
         }
       } else if (getEndMs(coverage) >= watermarkMs || actors.contains(coverage.actor())) {
         coverages.add(coverage);
@@ -75,14 +75,14 @@ final class StateCollector {
   }
 
   /**
-   * An old context or disk can bring back a dropped marker at any time. A writer floor therefore
-   * lasts as long as each version that such a marker could cover.
+   * An old context or disk can bring back a dropped entry at any time. A writer floor therefore
+   * lasts as long as each version that such an entry could cover.
    */
   private static PrunedVersionBound extendFloor(KeyState retained, PrunedVersionBound floor) {
     PrunedVersionBound extended = floor;
     for (Version version : floor.writerMs() > 0 ? retained.versions() : List.<Version>of()) {
-      WriterEntry marker = retained.vector().findEntry(version.dot());
-      if (marker != null
+      WriterEntry entry = retained.vector().findEntry(version.dot());
+      if (entry != null
           && version.dot().actor().origin().equals(floor.origin())
           && version.horizonMs() <= floor.boundMs()) {
         extended =
@@ -91,8 +91,8 @@ final class StateCollector {
                     floor.origin(),
                     floor.generatedMs(),
                     floor.writerMs(),
-                    marker.boundMs(),
-                    marker.localBoundMs(),
+                    entry.boundMs(),
+                    entry.localBoundMs(),
                     floor.wallMs()));
       }
     }
@@ -113,8 +113,8 @@ final class StateCollector {
     if (vector.floors.isEmpty()
         && vector.coverages.size() == 1
         && vector.coverages.get(0) instanceof WriterCoverage writer
-        && writer.markers.size() == 1) {
-      return writer.markers.get(0).localBoundMs();
+        && writer.entries.size() == 1) {
+      return writer.entries.get(0).localBoundMs();
     }
     return new StateCollector(state).computeCollectionTimeMs();
   }
@@ -129,10 +129,10 @@ final class StateCollector {
     }
     for (Coverage coverage : vector.coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        for (WriterEntry marker : writer.markers) {
-          if (last == null || !marker.dot().equals(last.dot())) {
+        for (WriterEntry entry : writer.entries) {
+          if (last == null || !entry.dot().equals(last.dot())) {
             otherCount++;
-            leastMs = Math.min(leastMs, getEndMs(marker));
+            leastMs = Math.min(leastMs, getEndMs(entry));
           }
         }
       } else if (last == null || !coverage.actor().equals(last.dot().actor())) {
@@ -160,11 +160,11 @@ final class StateCollector {
     return getEndMs(version.dot().actor(), getBoundMs(state.vector(), version));
   }
 
-  private long getEndMs(WriterEntry marker) {
-    long endMs = getEndMs(marker.dot().actor(), marker.localBoundMs());
+  private long getEndMs(WriterEntry entry) {
+    long endMs = getEndMs(entry.dot().actor(), entry.localBoundMs());
     return restartTimesMs.isEmpty()
         ? endMs
-        : Math.max(endMs, restartTimesMs.getOrDefault(marker.dot(), endMs));
+        : Math.max(endMs, restartTimesMs.getOrDefault(entry.dot(), endMs));
   }
 
   private long getEndMs(Coverage coverage) {
@@ -183,7 +183,7 @@ final class StateCollector {
   static long getBoundMs(VersionVector vector, Version heldVersion) {
     Coverage coverage = Objects.requireNonNull(vector.findCoverage(heldVersion.dot().actor()));
     return coverage instanceof WriterCoverage writer
-        ? writer.markers.get(writer.findIndex(heldVersion.dot())).localBoundMs()
+        ? writer.entries.get(writer.findIndex(heldVersion.dot())).localBoundMs()
         : coverage.getLocalBoundMs();
   }
 }

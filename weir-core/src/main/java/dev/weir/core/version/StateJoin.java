@@ -79,9 +79,9 @@ record StateJoin(KeyState left, KeyState right) {
     List<Coverage> coverages = null;
     for (int i = 0; i < joined.coverages.size(); i++) {
       if (joined.coverages.get(i) instanceof WriterCoverage writer) {
-        for (int index = 0; index < writer.markers.size(); index++) {
+        for (int index = 0; index < writer.entries.size(); index++) {
           WriterEntry entry = correctRemoval(writer, index);
-          if (!entry.equals(writer.markers.get(index))) {
+          if (!entry.equals(writer.entries.get(index))) {
             writer = writer.withEntry(index, entry);
             coverages = coverages == null ? new ArrayList<>(joined.coverages) : coverages;
             coverages.set(i, writer);
@@ -93,7 +93,7 @@ record StateJoin(KeyState left, KeyState right) {
   }
 
   private WriterEntry correctRemoval(WriterCoverage writer, int index) {
-    WriterEntry entry = writer.markers.get(index);
+    WriterEntry entry = writer.entries.get(index);
     Version leftCopy = left.findVersion(entry.dot());
     Version version = leftCopy != null ? leftCopy : right.findVersion(entry.dot());
     if (version == null) {

@@ -12,7 +12,7 @@ public final class StateParts {
   private StateParts() {}
 
   /**
-   * Returns {@code versions}, which {@code state} holds, with only their own markers and ranges.
+   * Returns {@code versions}, which {@code state} holds, with only their own entries and ranges.
    */
   public static KeyState isolateVersions(KeyState state, List<Version> versions) {
     return versions.isEmpty()
@@ -92,10 +92,10 @@ public final class StateParts {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : state.vector().coverages) {
       if (coverage instanceof WriterCoverage writer) {
-        List<WriterEntry> markers =
-            writer.markers.stream().filter(marker -> !dots.contains(marker.dot())).toList();
-        if (!markers.isEmpty()) {
-          coverages.add(WriterCoverage.of(markers));
+        List<WriterEntry> entries =
+            writer.entries.stream().filter(entry -> !dots.contains(entry.dot())).toList();
+        if (!entries.isEmpty()) {
+          coverages.add(WriterCoverage.of(entries));
         }
       } else {
         long[] counters =

@@ -19,12 +19,12 @@ public final class StateSummaries {
     if (vector.coverages.size() == 1
         && vector.floors.isEmpty()
         && vector.coverages.get(0) instanceof WriterCoverage coverage
-        && coverage.markers.size() == 1
-        && !coverage.markers.get(0).hasLimitedCoverBound()) {
-      WriterEntry marker = coverage.markers.get(0);
-      Dot dot = marker.dot();
+        && coverage.entries.size() == 1
+        && !coverage.entries.get(0).hasLimitedCoverBound()) {
+      WriterEntry entry = coverage.entries.get(0);
+      Dot dot = entry.dot();
       long writerHash = Key.HASHER.hashLongLongToLong(dot.actor().getHash(), dot.epoch());
-      return new StateSummary(digest, writerHash, dot.sequence(), marker.boundMs());
+      return new StateSummary(digest, writerHash, dot.sequence(), entry.boundMs());
     }
     return new StateSummary(digest, 0, 0, 0);
   }

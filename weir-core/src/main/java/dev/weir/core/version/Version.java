@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampMs the stamp clock's time when the version entered this cluster; repair goes by
  *     it
- * @param horizonMs the cluster horizon that its coordinator knew. A marker whose bound is below it
- *     does not cover this version, whether or not a replica still holds that marker.
+ * @param horizonMs the minimum write timestamp that the coordinator of its latest attempt knew. An
+ *     entry whose bound is below it does not cover this version, whether or not a replica still
+ *     holds that entry.
  * @param writtenAtMs the wall time that clients see
  * @param expiresAtMs wall time, or {@link #NEVER_EXPIRES}
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
@@ -208,20 +209,6 @@ public record Version(
         arrivalDelayMs,
         /* timelineTag= */ 0,
         /* copyAge= */ 0);
-  }
-
-  /** As {@link #withDot}, the result has no timeline tag and no copy age. */
-  Version withWallTimesOf(Version other) {
-    return new Version(
-        dot,
-        timestampMs,
-        horizonMs,
-        other.writtenAtMs,
-        other.expiresAtMs,
-        kind,
-        valueLength,
-        value,
-        location);
   }
 
   /** Returns this version as an index keeps it: without the value, and with its location. */

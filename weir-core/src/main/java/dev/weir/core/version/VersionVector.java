@@ -46,7 +46,7 @@ public final class VersionVector {
     return (coverage != null && coverage.covers(version)) || floors.covers(version);
   }
 
-  /** Returns whether this vector has the marker or the range of {@code version} itself. */
+  /** Returns whether this vector has the entry or the range of {@code version} itself. */
   public boolean hasEntry(Version version) {
     Coverage coverage = findCoverage(version.dot().actor());
     return coverage instanceof WriterCoverage writer
@@ -59,10 +59,10 @@ public final class VersionVector {
       return null;
     }
     int index = writer.findIndex(dot);
-    return index < 0 ? null : writer.markers.get(index);
+    return index < 0 ? null : writer.entries.get(index);
   }
 
-  /** Returns the marker or range of {@code heldVersion}, without those of other writes. */
+  /** Returns the entry or range of {@code heldVersion}, without those of other writes. */
   public Coverage isolateEntry(Version heldVersion) {
     Dot dot = heldVersion.dot();
     return findCoverage(dot.actor()) instanceof RangeCoverage ranges
@@ -117,10 +117,10 @@ public final class VersionVector {
     return !floors.isEmpty() && floors.entries().stream().anyMatch(it -> !it.origin().isLocal());
   }
 
-  /** Returns whether the writer of {@code dot} has markers, all of which have lower positions. */
+  /** Returns whether the writer of {@code dot} has entries, all of which have lower positions. */
   public boolean isSuccessor(Dot dot) {
     return findCoverage(dot.actor()) instanceof WriterCoverage writer
-        && writer.markers.get(writer.markers.size() - 1).dot().comparePosition(dot) < 0;
+        && writer.entries.get(writer.entries.size() - 1).dot().comparePosition(dot) < 0;
   }
 
   /** Returns the latest dot of the writer of {@code version} that covers it. */
@@ -138,7 +138,7 @@ public final class VersionVector {
     return coverages.size();
   }
 
-  /** Counts the markers and ranges. */
+  /** Counts the entries and ranges. */
   public int countEntries() {
     int count = 0;
     for (int i = 0; i < coverages.size(); i++) {
@@ -147,7 +147,7 @@ public final class VersionVector {
     return count;
   }
 
-  public int countMarkers() {
+  public int countWriterEntries() {
     return coverages.stream()
         .filter(coverage -> coverage.actor().isWriter())
         .mapToInt(Coverage::getEntryCount)
@@ -212,7 +212,7 @@ public final class VersionVector {
 
   /**
    * Returns whether a made-up vector of this form could replace a later write that is acknowledged.
-   * A local marker can only refuse one, as a write of its writer could.
+   * A local entry can only refuse one, as a write of its writer could.
    */
   boolean canCoverFutureWrites() {
     return !floors.isEmpty()
@@ -250,19 +250,19 @@ public final class VersionVector {
   }
 
   /**
-   * Returns this context with each marker replaced by that of {@code known} for the same dot, or
+   * Returns this context with each entry replaced by that of {@code known} for the same dot, or
    * dropped if there is none.
    */
-  public VersionVector adoptMarkers(VersionVector known) {
+  public VersionVector adoptEntries(VersionVector known) {
     List<Coverage> adopted = new ArrayList<>();
     for (Coverage coverage : coverages) {
       if (!(coverage instanceof WriterCoverage writer)) {
         adopted.add(coverage);
       } else if (known.findCoverage(writer.actor()) instanceof WriterCoverage knownWriter) {
-        List<WriterEntry> markers =
-            knownWriter.markers.stream().filter(it -> writer.findIndex(it.dot()) >= 0).toList();
-        if (!markers.isEmpty()) {
-          adopted.add(WriterCoverage.of(markers));
+        List<WriterEntry> entries =
+            knownWriter.entries.stream().filter(it -> writer.findIndex(it.dot()) >= 0).toList();
+        if (!entries.isEmpty()) {
+          adopted.add(WriterCoverage.of(entries));
         }
       }
     }
@@ -274,12 +274,12 @@ public final class VersionVector {
     List<Coverage> stripped = null;
     for (int i = 0; i < coverages.size(); i++) {
       if (coverages.get(i) instanceof WriterCoverage writer
-          && writer.markers.stream().anyMatch(it -> it.lifetime() != null)) {
+          && writer.entries.stream().anyMatch(it -> it.lifetime() != null)) {
         stripped = stripped == null ? new ArrayList<>(coverages) : stripped;
         stripped.set(
             i,
             WriterCoverage.of(
-                writer.markers.stream()
+                writer.entries.stream()
                     .map(it -> it.withRemoval(it.removedUntilMs(), /* newLifetime= */ null))
                     .toList()));
       }
@@ -287,14 +287,14 @@ public final class VersionVector {
     return stripped == null ? this : new VersionVector(stripped, floors);
   }
 
-  /** Drops the markers that a later one outlasts. */
-  VersionVector pruneMarkers() {
+  /** Drops the entries that a later one outlasts. */
+  VersionVector pruneEntries() {
     if (countEntries() == coverages.size()) {
       return this;
     }
     return new VersionVector(
         coverages.stream()
-            .map(it -> it instanceof WriterCoverage writer ? WriterCoverage.of(writer.markers) : it)
+            .map(it -> it instanceof WriterCoverage writer ? WriterCoverage.of(writer.entries) : it)
             .toList(),
         floors);
   }

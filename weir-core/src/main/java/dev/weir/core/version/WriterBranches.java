@@ -13,7 +13,7 @@ import java.util.Set;
  * KeyState#merge} does not compare them. See journal/origins.md.
  *
  * <p>Invariant: a branch only spares versions. The branches of a cluster share its stamp clock, and
- * a marker still replaces the lower sequences that were stamped before it.
+ * an entry still replaces the lower sequences that were stamped before it.
  */
 public final class WriterBranches {
   /** Two requests whose stamps are this close may have raced, and are no restart. */
@@ -49,7 +49,7 @@ public final class WriterBranches {
       return version;
     }
     int branch = 0;
-    while (isBelowOnlyEndedMarkers(current, dot)) {
+    while (isBelowOnlyEndedEntries(current, dot)) {
       dot = dot.withOrigin(ClusterOrigin.LOCAL.withBranch(++branch));
     }
     return branch == 0 || isRetryInBranchZero(current, version, dot)
@@ -60,22 +60,22 @@ public final class WriterBranches {
             .withCopyAge(version.copyAge());
   }
 
-  /** A replica that had collected the ended markers has stored the first attempt. */
+  /** A replica that had collected the ended entries has stored the first attempt. */
   private static boolean isRetryInBranchZero(KeyState current, Version version, Dot routedDot) {
     return current.vector().findEntry(routedDot) == null
         && version.dot().equals(current.vector().findCoveringDot(version));
   }
 
-  private static boolean isBelowOnlyEndedMarkers(KeyState state, Dot dot) {
-    List<WriterEntry> higher = listHigherMarkers(state, dot);
+  private static boolean isBelowOnlyEndedEntries(KeyState state, Dot dot) {
+    List<WriterEntry> higher = listHigherEntries(state, dot);
     return !higher.isEmpty() && higher.stream().allMatch(it -> hasEnded(state, it));
   }
 
   /** Returns whether another origin accepted a lower sequence after this one had expired. */
-  private static boolean hasEnded(KeyState state, WriterEntry marker) {
-    long expiresAtMs = new MarkerExpiry(state).getExpiryTimeMs(marker);
-    return CrossOriginRule.listOtherMarkers(state, marker.dot()).stream()
-        .filter(it -> it.dot().comparePosition(marker.dot()) < 0)
+  private static boolean hasEnded(KeyState state, WriterEntry entry) {
+    long expiresAtMs = new EntryExpiry(state).getExpiryTimeMs(entry);
+    return CrossOriginRule.listOtherEntries(state, entry.dot()).stream()
+        .filter(it -> it.dot().comparePosition(entry.dot()) < 0)
         .anyMatch(it -> estimateWriteTimeMs(state, it) > expiresAtMs);
   }
 
@@ -83,28 +83,28 @@ public final class WriterBranches {
    * Exceeds the wall time of the write if its cluster was formed under fast clocks. It therefore
    * only selects a branch, in which {@link CrossOriginRule} still refuses a delayed request.
    */
-  private static long estimateWriteTimeMs(KeyState state, WriterEntry marker) {
-    long minTimeMs = getMinWriteTimeMs(state, marker);
-    return state.hasVersion(marker.dot()) ? minTimeMs : Math.max(marker.timestampMs(), minTimeMs);
+  private static long estimateWriteTimeMs(KeyState state, WriterEntry entry) {
+    long minTimeMs = getMinWriteTimeMs(state, entry);
+    return state.hasVersion(entry.dot()) ? minTimeMs : Math.max(entry.timestampMs(), minTimeMs);
   }
 
   /** Returns at most the wall time of the write. A stamp is no such limit, since it can lead. */
-  private static long getMinWriteTimeMs(KeyState state, WriterEntry marker) {
-    Version version = state.findVersion(marker.dot());
-    long lifetimeMs = marker.boundMs() - marker.timestampMs();
-    return version != null ? version.writtenAtMs() : marker.expiresAtMs() - lifetimeMs;
+  private static long getMinWriteTimeMs(KeyState state, WriterEntry entry) {
+    Version version = state.findVersion(entry.dot());
+    long lifetimeMs = entry.boundMs() - entry.timestampMs();
+    return version != null ? version.writtenAtMs() : entry.expiresAtMs() - lifetimeMs;
   }
 
   /**
-   * Returns {@code context} without the markers that would cover a write before it is routed. The
-   * marker of a value that the read returned stays.
+   * Returns {@code context} without the entries that would cover a write before it is routed. The
+   * entry of a value that the read returned stays.
    */
-  static VersionVector omitEndedMarkers(KeyState state, VersionVector context) {
+  static VersionVector omitEndedEntries(KeyState state, VersionVector context) {
     List<Coverage> coverages = new ArrayList<>();
     for (Coverage coverage : context.coverages) {
       Coverage remaining =
           coverage instanceof WriterCoverage writer && writer.actor().origin().isLocal()
-              ? writer.removeMarkers(it -> !hasValue(state, it) && hasEnded(state, it), dot -> true)
+              ? writer.removeEntries(it -> !hasValue(state, it) && hasEnded(state, it), dot -> true)
               : coverage;
       if (remaining != null) {
         coverages.add(remaining);
@@ -113,44 +113,44 @@ public final class WriterBranches {
     return new VersionVector(coverages, context.floors);
   }
 
-  private static boolean hasValue(KeyState state, WriterEntry marker) {
-    Version version = state.findVersion(marker.dot());
+  private static boolean hasValue(KeyState state, WriterEntry entry) {
+    Version version = state.findVersion(entry.dot());
     return version != null && version.kind() == Version.Kind.VALUE;
   }
 
   /**
-   * Returns whether the held {@code version} restarted below {@code marker} in its cluster, or
+   * Returns whether the held {@code version} restarted below {@code entry} in its cluster, or
    * continues such a restart in another cluster.
    */
-  static boolean isRestart(KeyState state, WriterEntry marker, Version version) {
-    if (marker.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
-      return findContinuedRestart(state, marker, version).isPresent();
+  static boolean isRestart(KeyState state, WriterEntry entry, Version version) {
+    if (entry.dot().actor().origin().clusterId() != version.dot().actor().origin().clusterId()) {
+      return findContinuedRestart(state, entry, version).isPresent();
     }
-    return isRestart(marker, version.dot(), getWriteStampMs(state, version), version.horizonMs());
+    return isRestart(entry, version.dot(), getWriteStampMs(state, version), version.horizonMs());
   }
 
   /** Returns whether {@code write} continues a restart that another cluster has accepted. */
   public static boolean continuesRestart(KeyState state, Version write) {
     return !state.vector().hasOnlyActor(write.dot().actor())
-        && CrossOriginRule.listOtherMarkers(state, write.dot()).stream()
+        && CrossOriginRule.listOtherEntries(state, write.dot()).stream()
             .anyMatch(it -> findContinuedRestart(state, it, write).isPresent());
   }
 
-  /** Returns a restart below {@code marker} that {@code version} continues in another cluster. */
+  /** Returns a restart below {@code entry} that {@code version} continues in another cluster. */
   private static Optional<WriterEntry> findContinuedRestart(
-      KeyState state, WriterEntry marker, Version version) {
-    if (marker.dot().actor().origin().clusterId() == version.dot().actor().origin().clusterId()
-        || marker.dot().comparePosition(version.dot()) <= 0
-        || version.writtenAtMs() <= getMinWriteTimeMs(state, marker)) {
+      KeyState state, WriterEntry entry, Version version) {
+    if (entry.dot().actor().origin().clusterId() == version.dot().actor().origin().clusterId()
+        || entry.dot().comparePosition(version.dot()) <= 0
+        || version.writtenAtMs() <= getMinWriteTimeMs(state, entry)) {
       return Optional.empty();
     }
-    return listRestarts(state, marker).stream()
+    return listRestarts(state, entry).stream()
         .filter(it -> version.writtenAtMs() > getMinWriteTimeMs(state, it))
         .findFirst();
   }
 
   /**
-   * Returns the time until which the marker of a restart must stay, because it alone keeps a higher
+   * Returns the time until which the entry of a restart must stay, because it alone keeps a higher
    * sequence from replacing the version that continues it.
    */
   static Map<Dot, Long> computeRetentionTimesMs(KeyState state) {
@@ -159,70 +159,70 @@ public final class WriterBranches {
     }
     Map<Dot, Long> timesMs = new HashMap<>();
     for (Version version : state.versions()) {
-      for (WriterEntry marker : CrossOriginRule.listOtherMarkers(state, version.dot())) {
-        findContinuedRestart(state, marker, version)
+      for (WriterEntry entry : CrossOriginRule.listOtherEntries(state, version.dot())) {
+        findContinuedRestart(state, entry, version)
             .ifPresent(
                 it ->
                     timesMs.merge(
                         it.dot(),
-                        Math.min(marker.localBoundMs(), state.getBoundMs(version)),
+                        Math.min(entry.localBoundMs(), state.getBoundMs(version)),
                         Math::max));
       }
     }
     return timesMs;
   }
 
-  private static boolean isRestart(WriterEntry marker, Dot dot, long timestampMs, long horizonMs) {
-    ClusterOrigin origin = marker.dot().actor().origin();
+  private static boolean isRestart(WriterEntry entry, Dot dot, long timestampMs, long horizonMs) {
+    ClusterOrigin origin = entry.dot().actor().origin();
     ClusterOrigin otherOrigin = dot.actor().origin();
     boolean followsCoverBound =
-        marker.hasLimitedCoverBound()
-            && marker.coverBoundMs() < horizonMs
+        entry.hasLimitedCoverBound()
+            && entry.coverBoundMs() < horizonMs
             && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
     boolean followsInOtherBranch =
         !origin.equals(otherOrigin)
-            && mayPrecede(marker.dot(), dot)
-            && marker.timestampMs() < timestampMs;
-    return marker.dot().comparePosition(dot) > 0 && (followsCoverBound || followsInOtherBranch);
+            && mayPrecede(entry.dot(), dot)
+            && entry.timestampMs() < timestampMs;
+    return entry.dot().comparePosition(dot) > 0 && (followsCoverBound || followsInOtherBranch);
   }
 
-  /** Returns whether {@code state} remembers a restart below {@code marker} in its cluster. */
-  static boolean hasRestart(KeyState state, WriterEntry marker) {
-    return !listRestarts(state, marker).isEmpty();
+  /** Returns whether {@code state} remembers a restart below {@code entry} in its cluster. */
+  static boolean hasRestart(KeyState state, WriterEntry entry) {
+    return !listRestarts(state, entry).isEmpty();
   }
 
-  private static List<WriterEntry> listRestarts(KeyState state, WriterEntry marker) {
-    List<WriterEntry> markers =
-        new ArrayList<>(CrossOriginRule.listOtherMarkers(state, marker.dot()));
-    if (state.vector().findCoverage(marker.dot().actor()) instanceof WriterCoverage writer) {
-      markers.addAll(writer.markers);
+  private static List<WriterEntry> listRestarts(KeyState state, WriterEntry entry) {
+    List<WriterEntry> entries =
+        new ArrayList<>(CrossOriginRule.listOtherEntries(state, entry.dot()));
+    if (state.vector().findCoverage(entry.dot().actor()) instanceof WriterCoverage writer) {
+      entries.addAll(writer.entries);
     }
-    markers.removeIf(
-        it -> !isRestart(marker, it.dot(), it.timestampMs(), it.timestampMs() - MAX_RACE_MS));
-    return markers;
+    entries.removeIf(
+        it -> !isRestart(entry, it.dot(), it.timestampMs(), it.timestampMs() - MAX_RACE_MS));
+    return entries;
   }
 
   /**
-   * A fallback or a stale replica cannot route a write, and the ended marker then covers its copy.
-   * Returns whether {@code marker} may be left of such a copy, and so proves no replacement of
+   * A fallback or a stale replica cannot route a write, and the ended entry then covers its copy.
+   * Returns whether {@code entry} may be left of such a copy, and so proves no replacement of
    * {@code version}.
    */
-  static boolean isUnroutedCopy(KeyState state, WriterEntry marker, Version version) {
+  static boolean isUnroutedCopy(KeyState state, WriterEntry entry, Version version) {
     if (version.dot().actor().origin().branch() <= 0
-        || !mayPrecede(marker.dot(), version.dot())
-        || state.hasVersion(marker.dot())) {
+        || !mayPrecede(entry.dot(), version.dot())
+        || state.hasVersion(entry.dot())) {
       return false;
     }
-    boolean isEarlierAttempt = marker.timestampMs() < getWriteStampMs(state, version);
-    return listHigherMarkers(state, marker.dot()).stream()
-        .filter(it -> it.timestampMs() < marker.timestampMs())
+    boolean isEarlierAttempt = entry.timestampMs() < getWriteStampMs(state, version);
+    return listHigherEntries(state, entry.dot()).stream()
+        .filter(it -> it.timestampMs() < entry.timestampMs())
         .anyMatch(it -> isEarlierAttempt || version.horizonMs() <= it.boundMs());
   }
 
-  /** A restore stamps a version again, but not its marker. */
+  /** A restore stamps a version again, but not its entry. */
   private static long getWriteStampMs(KeyState state, Version version) {
-    WriterEntry marker = state.vector().findEntry(version.dot());
-    return marker == null ? version.timestampMs() : marker.timestampMs();
+    WriterEntry entry = state.vector().findEntry(version.dot());
+    return entry == null ? version.timestampMs() : entry.timestampMs();
   }
 
   private static boolean mayPrecede(Dot dot, Dot other) {
@@ -232,9 +232,9 @@ public final class WriterBranches {
         && origin.withBranch(otherOrigin.branch()).equals(otherOrigin);
   }
 
-  private static List<WriterEntry> listHigherMarkers(KeyState state, Dot dot) {
+  private static List<WriterEntry> listHigherEntries(KeyState state, Dot dot) {
     return state.vector().findCoverage(dot.actor()) instanceof WriterCoverage writer
-        ? writer.markers.stream().filter(it -> it.dot().comparePosition(dot) > 0).toList()
+        ? writer.entries.stream().filter(it -> it.dot().comparePosition(dot) > 0).toList()
         : List.of();
   }
 }

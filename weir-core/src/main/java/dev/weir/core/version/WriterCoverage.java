@@ -8,112 +8,111 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A writer's markers.
+ * A writer's entries.
  *
  * <p>Invariant: there is at least one, they are sorted by dot, and each {@link
- * WriterEntry#outlasts} all markers of later positions. A writer that keeps its TTL therefore has
- * one marker, and one that deleted a value without a TTL has two.
+ * WriterEntry#outlasts} all entries of later positions. A writer that keeps its TTL therefore has
+ * one entry, and one that deleted a value without a TTL has two.
  */
 public final class WriterCoverage implements Coverage {
 
   private static final long[] NO_LATER_BOUNDS = {Bounds.NONE};
 
-  final List<WriterEntry> markers;
+  final List<WriterEntry> entries;
 
-  /** For each marker, the highest cover bound among the markers of later positions. */
+  /** For each entry, the highest cover bound among the entries of later positions. */
   private final long[] laterBoundsMs;
 
-  private WriterCoverage(List<WriterEntry> markers) {
-    this.markers = List.copyOf(markers);
-    this.laterBoundsMs = computeLaterBounds(this.markers);
+  private WriterCoverage(List<WriterEntry> entries) {
+    this.entries = List.copyOf(entries);
+    this.laterBoundsMs = computeLaterBounds(this.entries);
   }
 
-  public static WriterCoverage of(WriterEntry marker) {
-    return new WriterCoverage(List.of(marker));
+  public static WriterCoverage of(WriterEntry entry) {
+    return new WriterCoverage(List.of(entry));
   }
 
   /**
-   * For a decoder, which calls {@link VersionVector#pruneMarkers} after it has used the indexes.
+   * For a decoder, which calls {@link VersionVector#pruneEntries} after it has used the indexes.
    */
-  static WriterCoverage ofUnpruned(List<WriterEntry> sortedMarkers) {
-    return new WriterCoverage(sortedMarkers);
+  static WriterCoverage ofUnpruned(List<WriterEntry> sortedEntries) {
+    return new WriterCoverage(sortedEntries);
   }
 
-  /** Drops those of {@code sortedMarkers} that a later one outlasts. */
-  public static WriterCoverage of(List<WriterEntry> sortedMarkers) {
-    List<WriterEntry> retained = new ArrayList<>(sortedMarkers.size());
+  /** Drops those of {@code sortedEntries} that a later one outlasts. */
+  public static WriterCoverage of(List<WriterEntry> sortedEntries) {
+    List<WriterEntry> retained = new ArrayList<>(sortedEntries.size());
     WriterEntry longest = null;
     WriterEntry longestOfLaterPositions = null;
-    for (int i = sortedMarkers.size() - 1; i >= 0; i--) {
-      WriterEntry marker = sortedMarkers.get(i);
-      if (longest != null && longest.dot().comparePosition(marker.dot()) > 0) {
+    for (int i = sortedEntries.size() - 1; i >= 0; i--) {
+      WriterEntry entry = sortedEntries.get(i);
+      if (longest != null && longest.dot().comparePosition(entry.dot()) > 0) {
         longestOfLaterPositions = longest;
       }
-      if (longestOfLaterPositions == null || marker.outlasts(longestOfLaterPositions)) {
-        retained.add(marker);
+      if (longestOfLaterPositions == null || entry.outlasts(longestOfLaterPositions)) {
+        retained.add(entry);
       }
-      if (longest == null || marker.outlasts(longest)) {
-        longest = marker;
+      if (longest == null || entry.outlasts(longest)) {
+        longest = entry;
       }
     }
     Collections.reverse(retained);
     return new WriterCoverage(retained);
   }
 
-  private static long[] computeLaterBounds(List<WriterEntry> markers) {
-    if (markers.size() == 1) {
+  private static long[] computeLaterBounds(List<WriterEntry> entries) {
+    if (entries.size() == 1) {
       return NO_LATER_BOUNDS;
     }
-    long[] laterBoundsMs = new long[markers.size()];
+    long[] laterBoundsMs = new long[entries.size()];
     long maxBoundMs = Bounds.NONE;
-    for (int i = markers.size() - 1; i >= 0; i--) {
+    for (int i = entries.size() - 1; i >= 0; i--) {
       boolean sharesPosition =
-          i + 1 < markers.size()
-              && markers.get(i).dot().comparePosition(markers.get(i + 1).dot()) == 0;
+          i + 1 < entries.size()
+              && entries.get(i).dot().comparePosition(entries.get(i + 1).dot()) == 0;
       laterBoundsMs[i] = sharesPosition ? laterBoundsMs[i + 1] : maxBoundMs;
-      maxBoundMs = Math.max(maxBoundMs, markers.get(i).coverBoundMs());
+      maxBoundMs = Math.max(maxBoundMs, entries.get(i).coverBoundMs());
     }
     return laterBoundsMs;
   }
 
   @Override
   public Actor actor() {
-    return markers.get(0).dot().actor();
+    return entries.get(0).dot().actor();
   }
 
   public List<WriterEntry> getEntries() {
-    return markers;
+    return entries;
   }
 
-  /** Returns the index of the marker of {@code dot}, or a negative number. */
+  /** Returns the index of the entry of {@code dot}, or a negative number. */
   public int findIndex(Dot dot) {
-    return SortedLists.findIndex(
-        markers, dot, (marker, key) -> marker.dot().compareWithinActor(key));
+    return SortedLists.findIndex(entries, dot, (entry, key) -> entry.dot().compareWithinActor(key));
   }
 
   @Override
   public boolean covers(Version version) {
     int index = findIndex(version.dot());
     int nextIndex = index >= 0 ? index : -index - 1;
-    if (nextIndex == markers.size()) {
+    if (nextIndex == entries.size()) {
       return false;
     }
     if (laterBoundsMs[nextIndex] >= version.horizonMs()) {
       return true;
     }
     return index >= 0
-        ? markers.get(index).removedUntilMs() >= version.horizonMs()
+        ? entries.get(index).removedUntilMs() >= version.horizonMs()
         : findCoveringDot(version.dot(), version.horizonMs()) != null;
   }
 
-  /** Returns the latest dot whose marker covers a version with this dot and horizon. */
+  /** Returns the latest dot whose entry covers a version with this dot and horizon. */
   @Nullable Dot findCoveringDot(Dot covered, long horizonMs) {
-    for (int i = markers.size() - 1; i >= 0; i--) {
-      Dot dot = markers.get(i).dot();
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      Dot dot = entries.get(i).dot();
       int order = dot.comparePosition(covered);
       if (order > 0
-          ? markers.get(i).coverBoundMs() >= horizonMs
-          : dot.equals(covered) && markers.get(i).removedUntilMs() >= horizonMs) {
+          ? entries.get(i).coverBoundMs() >= horizonMs
+          : dot.equals(covered) && entries.get(i).removedUntilMs() >= horizonMs) {
         return dot;
       }
     }
@@ -127,17 +126,17 @@ public final class WriterCoverage implements Coverage {
 
   /** {@code entry} has the dot and the bounds of the one at {@code index}. */
   WriterCoverage withEntry(int index, WriterEntry entry) {
-    List<WriterEntry> entries = new ArrayList<>(markers);
-    entries.set(index, entry);
-    return new WriterCoverage(entries);
+    List<WriterEntry> updated = new ArrayList<>(entries);
+    updated.set(index, entry);
+    return new WriterCoverage(updated);
   }
 
-  /** Returns whether both have one marker, and that of {@code other} is later and lasts as long. */
+  /** Returns whether both have one entry, and that of {@code other} is later and lasts as long. */
   boolean isReplacedBy(WriterCoverage other) {
-    return markers.size() == 1
-        && other.markers.size() == 1
-        && markers.get(0).dot().comparePosition(other.markers.get(0).dot()) < 0
-        && !markers.get(0).outlasts(other.markers.get(0))
+    return entries.size() == 1
+        && other.entries.size() == 1
+        && entries.get(0).dot().comparePosition(other.entries.get(0).dot()) < 0
+        && !entries.get(0).outlasts(other.entries.get(0))
         && actor().equals(other.actor());
   }
 
@@ -146,12 +145,12 @@ public final class WriterCoverage implements Coverage {
     WriterCoverage joined =
         of(
             SortedLists.mergeLists(
-                markers,
-                ((WriterCoverage) other).markers,
+                entries,
+                ((WriterCoverage) other).entries,
                 (left, right) -> left.dot().compareWithinActor(right.dot()),
                 WriterEntry::merge));
-    for (int i = 0; i < joined.markers.size(); i++) {
-      WriterEntry entry = joined.markers.get(i);
+    for (int i = 0; i < joined.entries.size(); i++) {
+      WriterEntry entry = joined.entries.get(i);
       if (entry.removedUntilMs() < joined.laterBoundsMs[i]) {
         joined = joined.withEntry(i, entry.withRemoval(joined.laterBoundsMs[i], entry.lifetime()));
       }
@@ -160,25 +159,25 @@ public final class WriterCoverage implements Coverage {
   }
 
   /**
-   * A marker takes with it the lower markers without a version. Each may come from a write that it
+   * An entry takes with it the lower entries without a version. Each may come from a write that it
    * superseded here, and that the replicas with the floor have acknowledged.
    */
   @Override
   public @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld) {
     long floorMs = floors.getLimitMs(actor());
-    return removeMarkers(marker -> marker.timestampMs() < floorMs, isHeld);
+    return removeEntries(entry -> entry.timestampMs() < floorMs, isHeld);
   }
 
   /**
-   * Removes the markers that match {@code filter}, and those of lower positions that are not held.
+   * Removes the entries that match {@code filter}, and those of lower positions that are not held.
    *
    * @return this object if none matches, and null if none remains
    */
-  @Nullable WriterCoverage removeMarkers(Predicate<WriterEntry> filter, Predicate<Dot> isHeld) {
-    for (int i = markers.size() - 1; i >= 0; i--) {
-      if (filter.test(markers.get(i))) {
-        Dot highest = markers.get(i).dot();
-        List<WriterEntry> remaining = new ArrayList<>(markers);
+  @Nullable WriterCoverage removeEntries(Predicate<WriterEntry> filter, Predicate<Dot> isHeld) {
+    for (int i = entries.size() - 1; i >= 0; i--) {
+      if (filter.test(entries.get(i))) {
+        Dot highest = entries.get(i).dot();
+        List<WriterEntry> remaining = new ArrayList<>(entries);
         remaining.removeIf(
             filter.or(it -> it.dot().comparePosition(highest) < 0 && !isHeld.test(it.dot())));
         return remaining.isEmpty() ? null : of(remaining);
@@ -190,48 +189,48 @@ public final class WriterCoverage implements Coverage {
   @Override
   public long getLatestTimeMs() {
     long latestMs = Long.MIN_VALUE;
-    for (int i = 0; i < markers.size(); i++) {
-      latestMs = Math.max(latestMs, markers.get(i).timestampMs());
+    for (int i = 0; i < entries.size(); i++) {
+      latestMs = Math.max(latestMs, entries.get(i).timestampMs());
     }
     return latestMs;
   }
 
   @Override
   public long getBoundMs() {
-    return markers.stream().mapToLong(WriterEntry::boundMs).max().orElseThrow();
+    return entries.stream().mapToLong(WriterEntry::boundMs).max().orElseThrow();
   }
 
   @Override
   public long getLocalBoundMs() {
-    return markers.stream().mapToLong(WriterEntry::localBoundMs).max().orElseThrow();
+    return entries.stream().mapToLong(WriterEntry::localBoundMs).max().orElseThrow();
   }
 
   @Override
   public int getEntryCount() {
-    return markers.size();
+    return entries.size();
   }
 
   @Override
   public long getHash() {
     long hash = 0;
-    for (int i = 0; i < markers.size(); i++) {
-      hash += markers.get(i).getHash();
+    for (int i = 0; i < entries.size(); i++) {
+      hash += entries.get(i).getHash();
     }
     return hash;
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof WriterCoverage coverage && markers.equals(coverage.markers);
+    return other instanceof WriterCoverage coverage && entries.equals(coverage.entries);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hashCode(markers);
+    return Objects.hashCode(entries);
   }
 
   @Override
   public String toString() {
-    return markers.toString();
+    return entries.toString();
   }
 }

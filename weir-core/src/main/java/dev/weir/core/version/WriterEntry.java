@@ -4,12 +4,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a key remembers of one write of a writer. Within its origin, it covers that dot and the
- * writer's earlier positions, but only for versions whose horizon has not passed {@code
- * coverBoundMs}. {@link CrossOriginRule} has its effect on other origins.
+ * What a key remembers of one write of a writer. The write is <em>current</em> if the state has its
+ * {@link Version}, and <em>superseded</em> otherwise. Within its origin, the entry covers the
+ * writer's lower positions whose {@link Version#horizonMs} is at most {@code coverBoundMs}. {@link
+ * CrossOriginRule} has its effect on other origins.
  *
- * @param localBoundMs the bound on this cluster's stamp clock, by which it is collected. It equals
- *     {@code boundMs} unless the origin is foreign.
+ * @param timestampMs the stamp of the earliest attempt that has {@code boundMs}
+ * @param localBoundMs the time by which it is collected; {@code boundMs} unless it was imported
  * @param expiresAtMs the wall time at which its value expires, or {@link #NO_EXPIRY_TIME}
  * @param coverBoundMs equals {@code boundMs} unless a restore of release 0.4 has lowered it
  * @param copiedAtMs {@link #NO_COPY_TIME} unless a restore of release 0.4.1 has set it
@@ -131,7 +132,7 @@ public record WriterEntry(
     return coverBoundMs < boundMs;
   }
 
-  /** This is a total order, which keeps the pruning of markers associative. */
+  /** This is a total order, which keeps the pruning of entries associative. */
   boolean outlasts(WriterEntry other) {
     return coverBoundMs == other.coverBoundMs
         ? boundMs > other.boundMs

@@ -145,7 +145,7 @@ class WriteRuleTest {
       Version version = createWrite(writer, 1).versions().get(0);
       full = decideWithTinyLimits(full, KeyState.ofWrite(version, full.vector())).state();
     }
-    assertThat(full.vector().countMarkers()).isEqualTo(TINY_LIMITS.getMaxMarkerCount());
+    assertThat(full.vector().countWriterEntries()).isEqualTo(TINY_LIMITS.getMaxWriterEntryCount());
     Version delete = createDelete(-1, 1, TIMESTAMP_MS).versions().get(0);
     assertThat(decideWithTinyLimits(full, KeyState.ofWrite(delete, full.vector())).result())
         .isEqualTo(ApplyResult.DURABLE);
@@ -201,7 +201,7 @@ class WriteRuleTest {
   @Test
   void noLimitRefusesTheCurrentContextWithoutAWriterAtAConstantWatermark() {
     KeyState state = KeyState.EMPTY;
-    for (int index = 0; index < 3 * TINY_LIMITS.getMaxMarkerCount(); index++) {
+    for (int index = 0; index < 3 * TINY_LIMITS.getMaxWriterEntryCount(); index++) {
       WriteRule.Decision decision =
           decideWithCurrentContext(state, createWriteOfNewActor(index), TIMESTAMP_MS);
       assertThat(decision.result()).isEqualTo(ApplyResult.DURABLE);
@@ -218,14 +218,15 @@ class WriteRuleTest {
   @Test
   void deletesByNewWritersDoNotGrowAKeyWithoutLimit() {
     KeyState state = KeyState.EMPTY;
-    for (int writer = 0; writer < 3 * TINY_LIMITS.getMaxMarkerCount(); writer++) {
+    for (int writer = 0; writer < 3 * TINY_LIMITS.getMaxWriterEntryCount(); writer++) {
       for (KeyState write :
           List.of(createWrite(1, writer), createDelete(writer, 1, TIMESTAMP_MS))) {
         state = decideWithCurrentContext(state, write, TIMESTAMP_MS).state();
       }
     }
 
-    assertThat(state.vector().countMarkers()).isEqualTo(2 * TINY_LIMITS.getMaxMarkerCount());
+    assertThat(state.vector().countWriterEntries())
+        .isEqualTo(2 * TINY_LIMITS.getMaxWriterEntryCount());
   }
 
   /** A measured age hides these values, although wall time has not reached their expiry. */
@@ -371,7 +372,7 @@ class WriteRuleTest {
 
   private static KeyState createStateAtMarkerLimit() {
     KeyState full = KeyState.EMPTY;
-    for (int writer = 0; writer < TINY_LIMITS.getMaxMarkerCount(); writer++) {
+    for (int writer = 0; writer < TINY_LIMITS.getMaxWriterEntryCount(); writer++) {
       full = decideWithCurrentContext(full, createWrite(writer, 1), TIMESTAMP_MS + writer).state();
     }
     return full;

@@ -34,7 +34,7 @@ public final class LegacyContexts {
   private static long getMaxFloorMs(VersionVector vector, Version heldVersion) {
     long timeMs = PrunedVersionBounds.getTimeMs(heldVersion);
     return vector.findCoverage(heldVersion.dot().actor()) instanceof WriterCoverage writer
-        ? Math.min(timeMs, writer.markers.get(writer.findIndex(heldVersion.dot())).timestampMs())
+        ? Math.min(timeMs, writer.entries.get(writer.findIndex(heldVersion.dot())).timestampMs())
         : timeMs;
   }
 

@@ -160,7 +160,7 @@ final class Workload {
       List<SimulatedHost> replicas = cluster.getReplicas(name);
       for (SimulatedHost replica : replicas) {
         KeyState state = replica.getStore().getState(tracked.partitionIndex, tracked.key);
-        if (state.vector().countMarkers() - state.versions().size()
+        if (state.vector().countWriterEntries() - state.versions().size()
             >= cluster.getKeyLimits().retainedWriterCount()) {
           faults.counters().increment("copy with markers that a context may omit");
         }

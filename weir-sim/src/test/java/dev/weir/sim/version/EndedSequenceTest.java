@@ -387,7 +387,7 @@ class EndedSequenceTest extends SingleKeyScenario {
   }
 
   private void assertSecondReplicaHasOnlyTheRestart() {
-    assertThat(getState(second).vector().countMarkers()).isEqualTo(1);
+    assertThat(getState(second).vector().countWriterEntries()).isEqualTo(1);
     assertThat(fixture.getValues(second, KEY)).containsExactly("writer:4");
   }
 

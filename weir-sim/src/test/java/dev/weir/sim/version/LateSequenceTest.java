@@ -58,7 +58,7 @@ class LateSequenceTest extends SingleKeyScenario {
     dropMessages(HINT_OFFER_MESSAGE_ID, FETCH_MESSAGE_ID);
     storeRestartAfterHigherSequence(higher, third);
     second.crash();
-    assertThat(getState(first).vector().countMarkers()).isOne();
+    assertThat(getState(first).vector().countWriterEntries()).isOne();
 
     assertReadsReturn("writer:2", List.of(first, third));
   }
@@ -183,7 +183,7 @@ class LateSequenceTest extends SingleKeyScenario {
 
   private void assertRefilledReplicaShowsRestart() {
     fixture.waitUntil(() -> fixture.isCaughtUp(first, KEY), TIMEOUT);
-    assertThat(getState(second).vector().countMarkers()).isOne();
+    assertThat(getState(second).vector().countWriterEntries()).isOne();
     second.crash();
 
     assertReadsReturn("writer:2", List.of(third, first));
@@ -214,7 +214,8 @@ class LateSequenceTest extends SingleKeyScenario {
     fallbacks.get(1).crash();
     cluster.getNetwork().heal();
     fixture.waitUntil(
-        () -> replicas.stream().allMatch(it -> getState(it).vector().countMarkers() == 2), TIMEOUT);
+        () -> replicas.stream().allMatch(it -> getState(it).vector().countWriterEntries() == 2),
+        TIMEOUT);
     fixture.runSeconds(1);
   }
 

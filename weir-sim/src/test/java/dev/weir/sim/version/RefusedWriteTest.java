@@ -190,7 +190,7 @@ class RefusedWriteTest extends SingleKeyScenario {
     cluster.getNetwork().heal();
     cluster.waitUntilConverged();
 
-    assertThat(replicas).allMatch(host -> getState(host).vector().countMarkers() == 2);
+    assertThat(replicas).allMatch(host -> getState(host).vector().countWriterEntries() == 2);
   }
 
   /** The Java client reports an unknown outcome unless the refusal covers its earlier attempt. */
@@ -212,7 +212,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
     assertThat(retry.getResult()).isEqualTo(WriteOutcome.HINTED);
     assertThat(replicas)
-        .filteredOn(host -> getState(host).vector().countMarkers() == 2)
+        .filteredOn(host -> getState(host).vector().countWriterEntries() == 2)
         .hasSizeGreaterThan(1);
   }
 
@@ -275,7 +275,7 @@ class RefusedWriteTest extends SingleKeyScenario {
 
     assertThat(putSequence(first, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
     assertThat(List.of(first, second))
-        .allMatch(host -> getState(host).vector().countMarkers() == 2);
+        .allMatch(host -> getState(host).vector().countWriterEntries() == 2);
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:100");
   }
 
@@ -286,7 +286,7 @@ class RefusedWriteTest extends SingleKeyScenario {
     storeExpiringSequence(first);
 
     assertThat(putSequence(second, 50, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
-    assertThat(getState(first).vector().countMarkers()).isEqualTo(2);
+    assertThat(getState(first).vector().countWriterEntries()).isEqualTo(2);
   }
 
   @Test

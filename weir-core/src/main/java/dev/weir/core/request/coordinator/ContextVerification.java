@@ -57,11 +57,11 @@ final class ContextVerification {
   }
 
   /**
-   * A marker without its true bound could cover a sequence that restarted after it. It is dropped
+   * An entry without its true bound could cover a sequence that restarted after it. It is dropped
    * once all owners have answered without it.
    */
   private @Nullable VersionVector verifyContext() {
-    VersionVector bounded = lacksBounds ? claimed.adoptMarkers(known) : claimed;
+    VersionVector bounded = lacksBounds ? claimed.adoptEntries(known) : claimed;
     return bounded.countEntries() < claimed.countEntries() && (pendingCount > 0 || hasMissingReply)
         ? null
         : bounded.verifyAgainst(known, context.stamps().getState().horizonFloorMs());

@@ -143,10 +143,7 @@ final class DeltaFactory {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;
     }
-    long boundMs =
-        context.keyLimits().hasPermanentDeletes()
-            ? Bounds.computeNewWriteBoundMs(version, graceMs)
-            : Bounds.computeBoundMs(version, time.stampMs(), graceMs);
+    long boundMs = Bounds.computeNewWriteBoundMs(version, graceMs);
     KeyState delta = KeyState.ofDatedWrite(version, boundMs, replaced);
     // No read can have seen the dot that was just generated.
     if (delta.versions().isEmpty()) {

@@ -70,7 +70,7 @@ public final class DirectService {
   /**
    * A client sends direct requests only to the nodes that have recently given it a sample, and a
    * write gets the least of their horizons. That of a node without a view does not follow its stamp
-   * clock, so an ended marker would cover the write.
+   * clock, so an ended entry would cover the write.
    */
   public void sampleClock(ResultCallback<ClockSample> callback) {
     try {

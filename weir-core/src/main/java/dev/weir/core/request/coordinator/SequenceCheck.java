@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * shows. The write fails unless it passes two rounds, the second starting after the first:
  *
  * <ol>
- *   <li>A quorum durably holds the other writers' markers in its context.
+ *   <li>A quorum durably holds the other writers' entries in its context.
  *   <li>A quorum holds nothing that replaces it.
  * </ol>
  *
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class SequenceCheck {
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(2);
 
-  /** A marker that is missing for less time is probably still on its way to the replica. */
+  /** An entry that is missing for less time is probably still on its way to the replica. */
   private static final long REPAIR_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private final Dispatcher dispatcher;
@@ -55,7 +55,7 @@ final class SequenceCheck {
 
   private @Nullable String refusalMessage;
   private boolean isContextRound;
-  private boolean lacksMarker;
+  private boolean lacksEntry;
   private int roundIndex;
   private long deadlineNanos;
   private @Nullable Cancellable timer;
@@ -124,7 +124,7 @@ final class SequenceCheck {
     answeredMask = 0;
     passedMask = 0;
     passedCaughtUpMask = 0;
-    lacksMarker = false;
+    lacksEntry = false;
     operation.placement.listQuorumMembers().forEach(this::askOwner);
   }
 
@@ -151,13 +151,13 @@ final class SequenceCheck {
     if (isContextRound || hasRefused) {
       var check =
           new ContextCheck(
-              write, (lacksMarker || hasRefused) && getElapsedNanos() >= REPAIR_DELAY_NANOS);
+              write, (lacksEntry || hasRefused) && getElapsedNanos() >= REPAIR_DELAY_NANOS);
       return context.rpc().call(owner, ReplicaProtocol.CHECK_CONTEXT, check, timeoutMs);
     }
     return context
         .rpc()
         .call(owner, ReplicaProtocol.CHECK_SEQUENCE, write, timeoutMs)
-        .thenApply(reply -> new ContextReply(reply, /* holdsMarkers= */ true));
+        .thenApply(reply -> new ContextReply(reply, /* holdsEntries= */ true));
   }
 
   /** Returns false if {@code owner} must be asked again. */
@@ -183,11 +183,11 @@ final class SequenceCheck {
     }
     int ownerBit = operation.placement.getOwnerBit(owner);
     answeredMask |= ownerBit;
-    if (reply.holdsMarkers()) {
+    if (reply.holdsEntries()) {
       passedMask |= ownerBit;
       passedCaughtUpMask |= reply.sequence().needsAllReplicas() ? 0 : ownerBit;
     } else {
-      lacksMarker = true;
+      lacksEntry = true;
     }
     if (!hasRoundPassed()) {
       // The owner may be needed as the source of a repair, or refuse the write after one.
@@ -233,7 +233,7 @@ final class SequenceCheck {
     if (tryStartRoundInNewEpoch()) {
       return;
     }
-    if (lacksMarker
+    if (lacksEntry
         || !refusingOwners.isEmpty()
         || (passedMask & operation.placement.getOwnerBit(owner)) == 0) {
       askOwner(owner);
@@ -269,7 +269,7 @@ final class SequenceCheck {
           WriteRefusals.UNCONFIRMED_REFUSAL_PREFIX + refusalMessage);
       return;
     }
-    if (lacksMarker) {
+    if (lacksEntry) {
       refuseWrite(
           ErrorCode.OVERLOADED,
           RefusalCause.UNREPLICATED_CONTEXT,

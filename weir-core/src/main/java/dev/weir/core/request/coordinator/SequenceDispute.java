@@ -29,10 +29,10 @@ final class SequenceDispute {
   /** These owners gave the write's value to no recent read, and a copy changes no bound there. */
   private int unaffectedMask;
 
-  /** These owners durably hold the write's marker, or one that outlasts it. */
-  private int markerMask;
+  /** These owners durably hold the write's entry, or one that outlasts it. */
+  private int entryMask;
 
-  private int markerRequestMask;
+  private int entryRequestMask;
   private SupersededTerm term = SupersededTerm.PERMANENT;
 
   /** The write's age from which its holders may be asked again. It doubles each time. */
@@ -56,30 +56,30 @@ final class SequenceDispute {
             ? ownerBit
             : 0;
     if (effect != PriorAttemptOutcome.LATER_BOUND) {
-      markerMask |= ownerBit;
+      entryMask |= ownerBit;
       term = term.getShorterTerm(reply.result().term());
     }
   }
 
-  void recordMarker(NodeId owner) {
-    markerMask |= placement.getOwnerBit(owner);
+  void recordEntry(NodeId owner) {
+    entryMask |= placement.getOwnerBit(owner);
   }
 
-  /** Returns each refusing owner that may lack the write's marker, once. */
-  List<NodeId> startMarkerRequests() {
+  /** Returns each refusing owner that may lack the write's entry, once. */
+  List<NodeId> startEntryRequests() {
     List<NodeId> owners = new ArrayList<>();
     for (Attempt attempt : refusals.keySet()) {
-      int ownerBit = placement.getOwnerBit(attempt.peer.getId()) & ~markerMask & ~markerRequestMask;
+      int ownerBit = placement.getOwnerBit(attempt.peer.getId()) & ~entryMask & ~entryRequestMask;
       if (ownerBit != 0) {
-        markerRequestMask |= ownerBit;
+        entryRequestMask |= ownerBit;
         owners.add(attempt.peer.getId());
       }
     }
     return owners;
   }
 
-  boolean isAwaitingMarker() {
-    return (markerRequestMask & ~markerMask) != 0;
+  boolean isAwaitingEntry() {
+    return (entryRequestMask & ~entryMask) != 0;
   }
 
   boolean isRefused(Attempt attempt) {
@@ -90,7 +90,7 @@ final class SequenceDispute {
   void forEachMergedRefusal(BiConsumer<Attempt, WriteReply> action) {
     refusals.forEach(
         (attempt, reply) -> {
-          if ((markerMask & placement.getOwnerBit(attempt.peer.getId())) != 0) {
+          if ((entryMask & placement.getOwnerBit(attempt.peer.getId())) != 0) {
             action.accept(attempt, reply);
           }
         });
@@ -126,7 +126,7 @@ final class SequenceDispute {
 
   /** Returns whether a quorum has the state that the write and then the higher one would leave. */
   boolean isMergedOnQuorum() {
-    return placement.isQuorum(refusingMask & markerMask);
+    return placement.isQuorum(refusingMask & entryMask);
   }
 
   /** Returns how long all refusing owners remember the higher sequence. */

@@ -71,7 +71,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
 
   /**
    * Another node has accepted the write's horizon. This node's own can be old, after a rollback,
-   * and then lets a marker that has ended refuse the write.
+   * and then lets an entry that has ended refuse the write.
    */
   private boolean isHorizonConfirmed;
 
@@ -201,7 +201,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     WriteTime time = dispatcher.context.stamps().getWriteTime();
     // A floor covers a generated dot by its horizon, so its copies keep the same one. A writer's
-    // old horizon would let an ended marker cover the write.
+    // old horizon would let an ended entry cover the write.
     long horizonMs = delta.getVersion().horizonMs();
     // A node that stored the old stamp lags too, and its copy has the dot already.
     boolean renewsDot =

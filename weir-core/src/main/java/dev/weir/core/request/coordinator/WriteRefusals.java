@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@code SUPERSEDED} follows {@link SupersededRule}, and a write with a context gets
  * no refusal if a node can have stored it. Where that rule cannot decide a write without a context,
- * an owner that durably holds a higher sequence and the write's marker counts as one of its copies.
+ * an owner that durably holds a higher sequence and the write's entry counts as one of its copies.
  */
 final class WriteRefusals {
   /** The loss of that node would make {@code SUPERSEDED} false. */
@@ -119,8 +119,8 @@ final class WriteRefusals {
       write.expire();
       return;
     }
-    requestMarkers(open);
-    if (!open.isAwaitingMarker()) {
+    requestEntries(open);
+    if (!open.isAwaitingEntry()) {
       write.sender.sendMissingCopies(/* isAwaitingPeerClock= */ false, nowNanos);
     }
   }
@@ -161,23 +161,23 @@ final class WriteRefusals {
     } else if (current.isMergedOnQuorum()) {
       write.expire();
     } else {
-      requestMarkers(current);
+      requestEntries(current);
     }
   }
 
-  private void requestMarkers(SequenceDispute current) {
-    current.startMarkerRequests().forEach(owner -> sendMarker(current, owner));
+  private void requestEntries(SequenceDispute current) {
+    current.startEntryRequests().forEach(owner -> sendEntry(current, owner));
   }
 
   /** Sends the value too, because an owner that has lost the higher sequence must keep it. */
-  private void sendMarker(SequenceDispute current, NodeId owner) {
+  private void sendEntry(SequenceDispute current, NodeId owner) {
     write.copies.addPossibleCopy();
-    var marker = new KeyEntry(write.key, write.delta.getState());
+    var entry = new KeyEntry(write.key, write.delta.getState());
     long timeoutMs = TimeUnit.NANOSECONDS.toMillis(write.getTimeoutNanos());
     Consumer<Boolean> handleResponse =
         isDurable -> {
           if (isDurable) {
-            current.recordMarker(owner);
+            current.recordEntry(owner);
             write.advanceIfActive(write.dispatcher.context.loop().getNanos());
           } else if (write.isActive()) {
             write.expire();
@@ -185,7 +185,7 @@ final class WriteRefusals {
         };
     Futures.handleOutcome(
         write.dispatcher.context.loop(),
-        write.dispatcher.context.rpc().call(owner, ReplicaProtocol.MERGE_MARKER, marker, timeoutMs),
+        write.dispatcher.context.rpc().call(owner, ReplicaProtocol.MERGE_ENTRY, entry, timeoutMs),
         handleResponse,
         failure -> handleResponse.accept(false));
   }
@@ -277,7 +277,7 @@ final class WriteRefusals {
         : "the key has "
             + Limits.MAX_METADATA_ENTRY_COUNT
             + " metadata entries or "
-            + KeyLimits.DEFAULT.getMaxMarkerCount()
-            + " markers of writers; write with its context, and with a known writer id or none";
+            + KeyLimits.DEFAULT.getMaxWriterEntryCount()
+            + " remembered writes of writers; write with its context, and with a known writer id or none";
   }
 }

@@ -188,12 +188,12 @@ public final class ReplicaProtocol {
   /**
    * The answer to a {@link ContextCheck}.
    *
-   * @param holdsMarkers whether the copy durably holds the other writers' markers in the context
+   * @param holdsEntries whether the copy durably holds the other writers' entries in the context
    */
-  public record ContextReply(SequenceReply sequence, boolean holdsMarkers) {
+  public record ContextReply(SequenceReply sequence, boolean holdsEntries) {
     private void encode(ByteBuf output) {
       sequence.encode(output);
-      output.writeBoolean(holdsMarkers);
+      output.writeBoolean(holdsEntries);
     }
 
     private static ContextReply decode(ByteBuf input) {
@@ -393,11 +393,11 @@ public final class ReplicaProtocol {
           KeyEntry.VALUES_CODEC,
           Codec.BOOLEAN);
 
-  /** Durably merges a refused write, of which the higher sequence leaves at most the marker. */
-  public static final RpcMethod<KeyEntry, Boolean> MERGE_MARKER =
+  /** Durably merges a refused write, of which the higher sequence leaves at most the entry. */
+  public static final RpcMethod<KeyEntry, Boolean> MERGE_ENTRY =
       new RpcMethod<>(
           8,
-          "marker merge",
+          "entry merge",
           TrafficClass.FOREGROUND,
           MessageSafety.CLIENT_REQUEST,
           MessageSafety.REPLICA_ACKNOWLEDGEMENT,

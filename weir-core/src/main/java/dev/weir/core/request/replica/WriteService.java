@@ -48,8 +48,8 @@ public final class WriteService {
     var peerWrites = new PeerWrites(context, topology, replica, this);
     context.messenger().register(ReplicaProtocol.WRITE, peerWrites::handleWrite);
     context.rpc().register(ReplicaProtocol.READ_REPAIR, this::handleReadRepair);
-    context.rpc().register(ReplicaProtocol.MERGE_MARKER, this::handleMarkerMerge);
-    context.rpc().register(WriteBack.METHOD, this::handleMarkerMerge);
+    context.rpc().register(ReplicaProtocol.MERGE_ENTRY, this::handleEntryMerge);
+    context.rpc().register(WriteBack.METHOD, this::handleEntryMerge);
   }
 
   long getWriteCount() {
@@ -107,7 +107,7 @@ public final class WriteService {
         WorkClass.READ_REPAIR, entry.state().getValueBytes(), () -> storeEntry(placement, entry));
   }
 
-  private CompletableFuture<Boolean> handleMarkerMerge(NodeId coordinator, KeyEntry entry) {
+  private CompletableFuture<Boolean> handleEntryMerge(NodeId coordinator, KeyEntry entry) {
     Placement placement = replica.findPlacement(coordinator, entry.key());
     return placement == null || !placement.isOwner(context.selfId())
         ? CompletableFuture.completedFuture(false)

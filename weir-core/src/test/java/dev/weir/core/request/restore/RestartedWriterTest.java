@@ -449,7 +449,7 @@ class RestartedWriterTest {
       wallMs += 100;
       primary.restoreBackup(standby.createBackup());
       standby.restoreBackup(primary.createBackup());
-      entryCounts.add(primary.state.vector().countMarkers());
+      entryCounts.add(primary.state.vector().countWriterEntries());
     }
 
     assertThat(entryCounts.subList(2, 6)).containsOnly(entryCounts.get(2));
@@ -783,7 +783,7 @@ class RestartedWriterTest {
         assertThat(List.of(primary.state, standby.state)).isEqualTo(previous);
       }
     }
-    assertThat(primary.state.vector().countMarkers())
+    assertThat(primary.state.vector().countWriterEntries())
         .as("markers do not accumulate")
         .isLessThanOrEqualTo(6);
   }
