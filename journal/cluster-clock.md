@@ -14,7 +14,7 @@ The [stamp clock](stamp-clock.md) of 0.4.1 stopped during outages. Its stamps th
 4. Only a measured age frees a value, or lets the watermark collect it.
 
 [docs/time.md](../docs/time.md) has the rules and their limits. The first commit deleted 5,112 lines of production code and added 1,222, of which 300 read the records of earlier releases.
-A value with a TTL is 12 bytes smaller, as it has no timeline tag and no arrival, and an unconfirmed one 4 bytes. A frame is 9 bytes longer, or up to 15 after an outage. These sizes are counted from the encodings. CPU time was not measured separately.
+A value with a TTL is 12 bytes smaller, as it has no timeline tag and no arrival, and an unconfirmed one 4 bytes. A frame's header is 16 bytes longer. These sizes are counted from the encodings. CPU time was not measured separately.
 
 ## What the abstract model had not shown
 
@@ -47,16 +47,18 @@ reaches the other nodes with the next samples, not before the values. A write th
 A running node whose clock is behind a peer's may have resumed from a snapshot, so it catches up again and leaves Raft. Now a restore, or a kernel suspension of all hosts, makes every node jump. With one replica down,
 no catch-up would finish, and reads would fail.
 
-The clock therefore keeps `skippedMs`, the part of its value that no monotonic clock measured. The stamp and the measured part are each adopted by maximum, and only a jump of the measured part is a standstill.
-The measured part is exactly the clock of 0.4.1. It replaces the trailer's other job, so both numbers are in every frame's header.
+The clock therefore has a second value, its measured time, which never skips or slows. Both are adopted by maximum, and only a jump of the measured time is a standstill.
+The measured time is exactly the clock of 0.4.1. It replaces the trailer's other job, so both values are in every frame's header.
 
-A rebooted pair that has estimated its downtime still jumps in the measured part when it rejoins. That needs no second catch-up, and at first caused one, which failed reads. It now counts only if the stamp jumps too,
+At first it was the stamp minus the skipped time, and so it slowed with the stamp. A process that had been stopped for over two minutes then returned 2 s ahead, and all others took themselves for snapshots.
+
+A rebooted pair that has estimated its downtime still jumps in its measured time when it rejoins. That needs no second catch-up, and at first caused one, which failed reads. It now counts only if the stamp jumps too,
 or if the kernel had suspended this process.
 
 ### The change feed relied on a clock that counts no downtime
 
 After a rollback of all disks, the old clock had to run through the cursor's stamp, while in the same history it jumps over it. The estimate now jumps over it too, and four tests showed cursors that did not expire.
-A cursor carries `skippedMs`, and a node repeats its check for the stamp plus what has been skipped since. Two outages between two reads of a cursor can now expire it needlessly.
+A cursor carries the stamp minus the measured time, and a node repeats its check for the stamp plus what has been skipped since. Two outages between two reads of a cursor can now expire it needlessly.
 
 ### The age of an unconfirmed copy
 
@@ -86,7 +88,7 @@ An unconfirmed entry is now collected only once the shared age map proves its TT
 
 - A write of two nodes after a hidden pause is hidden early by that pause ([VE-15](bugs/VE-15.md)). Receipts had covered that unless a node also rebooted.
 - A backward step of all wall clocks can show an expired value until its measured age has reached its TTL ([VE-43](bugs/VE-43.md)). On real processes, values were read 28 s after their expiry when all nodes restarted under clocks that were 60 s slow.
-  The measured part of the clock could hide a confirmed value that was written since the last skip. That would be one more rule, and was not built.
+  The measured time could hide a confirmed value that was written since the last skip. That would be one more rule, and was not built.
 - An unconfirmed value expires late by the downtime of its replicas.
 
 The simulated store measures an uptime for each second of writes, and so hides values sooner than the real one, which has one for each file. `ReclamationTest.unconfirmedValuesExpire…` checks the real store.

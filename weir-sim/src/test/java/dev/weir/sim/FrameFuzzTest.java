@@ -45,8 +45,8 @@ import org.junit.jupiter.api.TestInstance;
 /** Mutates frames of every message type, recorded from a running cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class FrameFuzzTest {
-  /** The type, the cluster id and a stamp clock that has skipped no time. */
-  private static final int HEADER_BYTES = 1 + Long.BYTES + Long.BYTES + 1;
+  /** The type, the cluster id and the two times of the stamp clock. */
+  private static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
 
   private static final int ITERATIONS_PER_TYPE = 300;
 

@@ -84,14 +84,10 @@ public final class ClusterMonotonicClock {
   private final JumpDetector jumps;
   private final List<Runnable> suspensionListeners = new ArrayList<>();
 
-  /** The clock's value at {@link #baseNanos}, or 0 until it starts. */
-  private long baseMs;
+  private final ForwardClock stamp = new ForwardClock();
 
-  private long baseNanos;
-  private boolean isSlewing;
-
-  /** The estimated downtime and the jumps to a restore's source, which are no suspension. */
-  private long skippedMs;
+  /** See {@link #getMeasuredMillis}. */
+  private final ForwardClock measured = new ForwardClock();
 
   /** Stamp minus wall time when the clock last ran. */
   private long offsetMs;
@@ -154,15 +150,16 @@ public final class ClusterMonotonicClock {
     suspendedMs = loop.readSuspendedMillis();
     SavedClock.HostTime now = readHostTime();
     if (saved.isPlausible()) {
-      setMillis(saved.computeStartStampMs(now, storedMs));
-      skippedMs = saved.skippedMs();
+      long startMs = saved.computeStartStampMs(now, storedMs);
+      stamp.raiseTo(startMs, now.monotonicNanos());
+      measured.raiseTo(saved.measuredMs() + startMs - saved.stampMs(), now.monotonicNanos());
       offsetMs = saved.offsetMs();
       horizonMs = saved.horizonMs();
       horizonFloorMs = saved.horizonFloorMs();
       writeHorizonMs = Math.max(horizonMs, horizonFloorMs);
       isStopped = saved.isStoppedAt(now);
       isConfirmed = saved.isConfirmedAt(now);
-      continuousSinceMs = baseMs;
+      continuousSinceMs = startMs;
     }
     legacyExpiry = saved.legacyExpiry();
     pendingLag = saved.pendingLag();
@@ -211,7 +208,7 @@ public final class ClusterMonotonicClock {
   }
 
   public boolean isStarted() {
-    return baseMs != 0;
+    return stamp.isStarted();
   }
 
   /** Returns whether the clock lacks the time of a reboot or of a suspension of the kernel. */
@@ -236,17 +233,13 @@ public final class ClusterMonotonicClock {
 
   /** Returns 0 until the clock has started. */
   public long getMillis() {
-    return isStarted() ? baseMs + NANOSECONDS.toMillis(getCountedNanos(loop.getNanos())) : 0;
+    return stamp.getMillis(loop.getNanos());
   }
 
-  private long getCountedNanos(long nowNanos) {
-    long elapsedNanos = nowNanos - baseNanos;
-    return isSlewing ? elapsedNanos - elapsedNanos / SLEW_DIVISOR : elapsedNanos;
-  }
-
-  /** See {@link StampState#skippedMs}. */
+  /** Returns what estimates and restores have added to the clock, less what it has slewed. */
   public long getSkippedMs() {
-    return skippedMs;
+    long nowNanos = loop.getNanos();
+    return stamp.getMillis(nowNanos) - measured.getMillis(nowNanos);
   }
 
   /**
@@ -254,7 +247,7 @@ public final class ClusterMonotonicClock {
    * peer's only if this node has stood still.
    */
   public long getMeasuredMillis() {
-    return getMillis() - skippedMs;
+    return measured.getMillis(loop.getNanos());
   }
 
   /** Returns how far the clock is ahead of a confirmed wall time, or else 0. */
@@ -274,13 +267,7 @@ public final class ClusterMonotonicClock {
           newOffsetMs);
     }
     offsetMs = newOffsetMs;
-    if (isSlewing != (offsetMs > TOLERANCE_MS)) {
-      long nowNanos = loop.getNanos();
-      long countedNanos = getCountedNanos(nowNanos);
-      baseMs += NANOSECONDS.toMillis(countedNanos);
-      baseNanos = nowNanos - countedNanos % 1_000_000;
-      isSlewing = !isSlewing;
-    }
+    stamp.setSlewing(offsetMs > TOLERANCE_MS, loop.getNanos());
   }
 
   /** Returns the clock's value if wall time has measured its stop. It never passes wall time. */
@@ -358,7 +345,7 @@ public final class ClusterMonotonicClock {
     wallClock.detectStep();
     long estimateMs = isStopped ? (countsDowntime ? estimateMillis() : getMillis()) : 0;
     return new StampState(
-        getMillis(), skippedMs, horizonMs, horizonFloorMs, estimateMs, isConfirmed);
+        getMillis(), getMeasuredMillis(), horizonMs, horizonFloorMs, estimateMs, isConfirmed);
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's horizon if so. */
@@ -379,26 +366,23 @@ public final class ClusterMonotonicClock {
   }
 
   /** Raises a started clock to a peer's, as every frame does. */
-  public void adoptStamp(long peerStampMs, long peerSkippedMs) {
-    long stampMs = getMillis();
-    long measuredLeadMs = (peerStampMs - peerSkippedMs) - (stampMs - skippedMs);
+  public void adoptStamp(long peerStampMs, long peerMeasuredMs) {
+    long nowNanos = loop.getNanos();
     if (!isStarted()
-        || (peerStampMs <= stampMs && measuredLeadMs <= 0)
-        || !StampState.isPlausible(peerStampMs, peerSkippedMs)) {
+        || (peerStampMs <= stamp.getMillis(nowNanos)
+            && peerMeasuredMs <= measured.getMillis(nowNanos))
+        || !StampState.isPlausible(peerStampMs, peerMeasuredMs)) {
       return;
     }
     wallClock.detectStep();
-    if (peerStampMs > stampMs) {
-      setMillis(peerStampMs);
-    }
-    skippedMs += Math.max(0, peerStampMs - stampMs) - Math.max(0, measuredLeadMs);
-    if (peerStampMs - stampMs > TOLERANCE_MS) {
+    long leadMs = stamp.raiseTo(peerStampMs, nowNanos);
+    long measuredLeadMs = measured.raiseTo(peerMeasuredMs, nowNanos);
+    if (leadMs > TOLERANCE_MS) {
       restartConfirmation();
     }
     // An estimate explains the stop before this process started, but not a stop of this process.
-    long standstillMs =
-        hasKernelSuspension ? measuredLeadMs : Math.min(measuredLeadMs, peerStampMs - stampMs);
-    long jumpMs = standstillMs > 0 ? jumps.recordLead(standstillMs, loop.getNanos()) : 0;
+    long standstillMs = hasKernelSuspension ? measuredLeadMs : Math.min(measuredLeadMs, leadMs);
+    long jumpMs = standstillMs > 0 ? jumps.recordLead(standstillMs, nowNanos) : 0;
     if (jumpMs > 0) {
       handleStandstill(jumpMs);
     }
@@ -435,7 +419,7 @@ public final class ClusterMonotonicClock {
   }
 
   private void skipTo(long stampMs) {
-    adoptStamp(stampMs, stampMs - getMeasuredMillis());
+    adoptStamp(stampMs, getMeasuredMillis());
   }
 
   /** Starts the clock if necessary. No time falls. */
@@ -445,7 +429,7 @@ public final class ClusterMonotonicClock {
     }
     wallClock.detectStep();
     if (isStarted()) {
-      adoptStamp(state.stampMs(), state.skippedMs());
+      adoptStamp(state.stampMs(), state.measuredMs());
     } else {
       startClock(state);
     }
@@ -461,8 +445,9 @@ public final class ClusterMonotonicClock {
   }
 
   private void startClock(StampState state) {
-    setMillis(state.stampMs());
-    skippedMs = state.skippedMs();
+    long nowNanos = loop.getNanos();
+    stamp.raiseTo(state.stampMs(), nowNanos);
+    measured.raiseTo(state.measuredMs(), nowNanos);
     isStopped = state.isStopped();
     offsetMs = Math.max(state.stampMs(), state.estimateMs()) - wallClock.getMillis();
     restartConfirmation();
@@ -571,7 +556,7 @@ public final class ClusterMonotonicClock {
     var saved =
         new SavedClock(
             state.stampMs(),
-            skippedMs,
+            state.measuredMs(),
             horizonMs,
             horizonFloorMs,
             offsetMs,
@@ -592,10 +577,5 @@ public final class ClusterMonotonicClock {
     EventLoop.ClockReading reading = loop.readClocks();
     return new SavedClock.HostTime(
         lineage.id(), loop.getMonotonicClockId(), reading.nanos(), reading.wallMs(), suspendedMs);
-  }
-
-  private void setMillis(long timeMs) {
-    baseMs = timeMs;
-    baseNanos = loop.getNanos();
   }
 }

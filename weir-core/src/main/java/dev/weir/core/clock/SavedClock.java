@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SavedClock(
     long stampMs,
-    long skippedMs,
+    long measuredMs,
     long horizonMs,
     long horizonFloorMs,
     long offsetMs,
@@ -60,7 +60,7 @@ public record SavedClock(
   private static final long MAX_UNSAVED_MS = 15_000;
 
   boolean isPlausible() {
-    return new StampState(stampMs, skippedMs, horizonMs, horizonFloorMs, 0, false).isPlausible();
+    return new StampState(stampMs, measuredMs, horizonMs, horizonFloorMs, 0, false).isPlausible();
   }
 
   /**
@@ -69,13 +69,13 @@ public record SavedClock(
    * reaches at least {@code storedMs}, which the clock had passed before it stopped.
    */
   long computeStartStampMs(HostTime now, long storedMs) {
-    long startMs = stampMs + computeMeasuredMs(now);
+    long startMs = stampMs + computeCountedMs(now);
     return isMeasured(now)
         ? startMs
         : Math.max(startMs, Math.min(storedMs, stampMs + MAX_UNSAVED_MS));
   }
 
-  private long computeMeasuredMs(HostTime now) {
+  private long computeCountedMs(HostTime now) {
     if (hostTime == null || hostTime.lineageId != now.lineageId) {
       return 0;
     }
@@ -90,7 +90,7 @@ public record SavedClock(
     }
     long monotonicMs = computeMonotonicMs(hostTime, now);
     return monotonicMs >= 0
-        && monotonicMs - computeMeasuredMs(now) <= ClusterMonotonicClock.TOLERANCE_MS;
+        && monotonicMs - computeCountedMs(now) <= ClusterMonotonicClock.TOLERANCE_MS;
   }
 
   /** Returns whether the clock lacks the time of a reboot or of a suspension of the kernel. */
@@ -114,7 +114,7 @@ public record SavedClock(
 
   /** Returns the time since the save if one monotonic clock has measured it, or else 0. */
   long computeElapsedMs(HostTime now) {
-    return hasSameClocks(now) ? computeMeasuredMs(now) : 0;
+    return hasSameClocks(now) ? computeCountedMs(now) : 0;
   }
 
   private boolean hasSameClocks(HostTime now) {

@@ -9,14 +9,14 @@ import dev.weir.core.codec.Codec;
  * it arrives.
  *
  * @param stampMs 0 if the clock has not started
- * @param skippedMs the part of {@code stampMs} that no monotonic clock has measured
+ * @param measuredMs see {@link ClusterMonotonicClock#getMeasuredMillis}
  * @param horizonFloorMs the least horizon of a write that the node accepts
  * @param estimateMs 0 while the clock runs; else its value if the node's downtime counts
  * @param isConfirmed whether no member's clock can be ahead of this one
  */
 public record StampState(
     long stampMs,
-    long skippedMs,
+    long measuredMs,
     long horizonMs,
     long horizonFloorMs,
     long estimateMs,
@@ -28,7 +28,7 @@ public record StampState(
           (state, output) ->
               output
                   .writeLong(state.stampMs)
-                  .writeLong(state.skippedMs)
+                  .writeLong(state.measuredMs)
                   .writeLong(state.horizonMs)
                   .writeLong(state.horizonFloorMs)
                   .writeLong(state.estimateMs)
@@ -48,7 +48,7 @@ public record StampState(
   /** Returns the state from which a cluster's first clock starts. */
   public static StampState createInitial(long stampMs, long horizonMs) {
     return new StampState(
-        stampMs, /* skippedMs= */ 0, horizonMs, horizonMs, /* estimateMs= */ 0, false);
+        stampMs, /* measuredMs= */ stampMs, horizonMs, horizonMs, /* estimateMs= */ 0, false);
   }
 
   /** Returns whether the node has not counted the time of its reboot or suspension yet. */
@@ -61,15 +61,15 @@ public record StampState(
    * spread, be saved, and make every node refuse every write.
    */
   boolean isPlausible() {
-    return isPlausible(stampMs, skippedMs)
+    return isPlausible(stampMs, measuredMs)
         && horizonMs <= stampMs
         && horizonFloorMs <= stampMs
         && estimateMs >= 0
         && estimateMs <= MAX_STAMP_MS;
   }
 
-  static boolean isPlausible(long stampMs, long skippedMs) {
-    return skippedMs >= 0 && skippedMs < stampMs && stampMs <= MAX_STAMP_MS;
+  static boolean isPlausible(long stampMs, long measuredMs) {
+    return Math.min(stampMs, measuredMs) > 0 && Math.max(stampMs, measuredMs) <= MAX_STAMP_MS;
   }
 
   /** The form inside JSON messages, which is half the size. */

@@ -47,7 +47,7 @@ public final class Format4Clock {
             : stampMs - hostTime.wallMs();
     return new SavedClock(
         stampMs,
-        /* skippedMs= */ 0,
+        /* measuredMs= */ stampMs,
         horizonMs,
         blob.path("horizonFloorMs").asLong(),
         offsetMs,

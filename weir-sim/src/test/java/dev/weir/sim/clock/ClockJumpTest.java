@@ -165,6 +165,20 @@ class ClockJumpTest extends SingleKeyScenario {
     assertThat(getState(third).versions().get(0).isUnconfirmed()).isFalse();
   }
 
+  /** The stopped process counts its stop at the full rate, and returns 5 s ahead of the others. */
+  @Test
+  void restartInASlowedClusterLooksLikeNoStandstillOfTheOthers() {
+    getStamps(first).adoptSourceStamp(fixture.getNowMs() + HOUR_MS);
+    fixture.runSeconds(10);
+    first.crash();
+    fixture.runSeconds(320);
+
+    first.start();
+    fixture.runSeconds(5);
+
+    assertThat(cluster.getHosts()).allMatch(host -> getStamps(host).getSuspensionCount() == 0);
+  }
+
   @Test
   void slowedClockAcceptsADirectWriteWithAnOldSample() {
     getStamps(first).adoptSourceStamp(fixture.getNowMs() + HOUR_MS);

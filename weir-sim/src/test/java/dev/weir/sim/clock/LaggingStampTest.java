@@ -135,7 +135,8 @@ class LaggingStampTest extends SingleKeyScenario {
 
     fixture.runSeconds(TTL_SECONDS - 1);
     assertThat(readValues(path, List.of(third, first))).containsExactly("writer:1");
-    fixture.runSeconds(1.3);
+    // The third replica's copy has passed two stores, each of which rounds its age down by 250 ms.
+    fixture.runSeconds(1.6);
     assertThat(readValues(path, List.of(third, first))).isEmpty();
   }
 

@@ -2,7 +2,6 @@ package dev.weir.core.cluster.time;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.codec.Codec;
-import dev.weir.core.codec.Wire;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.FrameClock;
 import dev.weir.core.net.MessageSafety;
@@ -20,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends the stamp clock with every frame: the stamp (8 bytes), and its skipped part (a varint).
+ * Sends the stamp clock with every frame: the stamp and its measured time (8 bytes each).
  *
  * <p>Invariant: no quorum combines a node that has resumed from a memory snapshot with one that
  * kept running. The first learns of its suspension before it handles a message, and the second
@@ -64,22 +63,22 @@ public final class FrameStamps implements FrameClock {
 
   @Override
   public void writeTime(ByteBuf output) {
-    Wire.writeVarLong(output.writeLong(stamps.getMillis()), stamps.getSkippedMs());
+    output.writeLong(stamps.getMillis()).writeLong(stamps.getMeasuredMillis());
   }
 
   /** Only a sample starts a clock, because its sender checks that this node is a member. */
   @Override
   public boolean handleTime(NodeId sender, StampRule rule, ByteBuf input) {
     long stampMs = input.readLong();
-    long skippedMs = Wire.readVarLong(input);
+    long measuredMs = input.readLong();
     if (stampMs == 0 || !stamps.isStarted()) {
       return true;
     }
-    stamps.adoptStamp(stampMs, skippedMs);
+    stamps.adoptStamp(stampMs, measuredMs);
     if (rule == StampRule.EXEMPT) {
       return true;
     }
-    long ageMs = Math.max(0, stamps.getMeasuredMillis() - (stampMs - skippedMs));
+    long ageMs = Math.max(0, stamps.getMeasuredMillis() - measuredMs);
     return rule == StampRule.QUORUM
         ? ageMs <= ClusterMonotonicClock.FLOOR_LAG_MS
         : tryAcceptDelay(sender, ageMs);

@@ -106,6 +106,11 @@ final class CursorRule {
     return required;
   }
 
+  /** In whole seconds, so that the cursor of a clock that has skipped nothing omits it. */
+  private long getSkippedMs() {
+    return stamps.getSkippedMs() / 1_000 * 1_000;
+  }
+
   /** Returns the cursor of {@code NOW}. Each listing is at the end of its log. */
   ChangeCursor createCursor(Map<NodeId, Listing> listings) {
     SortedMap<Long, Component> components = new TreeMap<>();
@@ -120,7 +125,7 @@ final class CursorRule {
         view.getClusterId(),
         filter,
         resolvedMs,
-        stamps.getSkippedMs(),
+        getSkippedMs(),
         listings.values().stream().mapToLong(it -> it.status().lossStampMs()).max().orElse(0),
         components,
         /* witnesses= */ new TreeMap<>(),
@@ -203,7 +208,7 @@ final class CursorRule {
         cursor.clusterId(),
         filter,
         resolvedMs,
-        stamps.getSkippedMs(),
+        getSkippedMs(),
         cursor.lossStampMs(),
         hashedComponents,
         witnesses,
