@@ -38,8 +38,9 @@ These are weaker than before. None is a fix.
 | `HiddenPauseModelTest`, `LargeClusterClockTest.hintOfTwo…`, six tests of hidden pauses in `LaggingStampTest`, the lagging writes in `HiddenPauseExpiryTest`, and one case of `WriteHorizonTest` | The value is stored for its TTL, but may be hidden | Both clocks were behind at a confirmed write (VE-15). |
 | `LaggingStampTest.hintOf…IsShownWhileTheirLinkIsDown`, `quorumReadMissesNoValueOf…`, `…OutlastsTheirClockCorrection`; `HiddenPauseExpiryTest.eachOfTwoPauses…`, `writeAfterAShortPause…`, `writeWhoseThirdReplica…` | Deleted; `laggingWriteIsHiddenEarlyButStoredForItsTtl` states the limit | The same |
 | `clock_stops_change_expiry.py hidden-pause` | An expected failure. `hidden-pause-and-reboot`, `hidden-pause-and-broken-link` and `hidden_pause_prolongs_history.py` are deleted. | The same |
-| `ClusterMonotonicClockTest.valueWrittenUnderSlowClocks…` (2), `LaggingStampTest.laggingValueEnds…`, `laggingValueReturns…`, `secondStopOfThePair…` | Hidden up to 250 ms late, and later by any downtime and unsaved uptime | Only a measured age hides an unconfirmed value. |
+| `ClusterMonotonicClockTest.valueWrittenUnderSlowClocks…` (2), `LaggingStampTest.laggingValueEnds…`, `laggingValueReturns…`, `secondStopOfThePair…` | Hidden up to 250 ms late for each store that the copy has passed, and later by any downtime and unsaved uptime | Only a measured age hides an unconfirmed value. |
 | `clock_stops_change_expiry.py reboots-with-member-down` and `outage-after-lag` | Deleted; they failed, and `unconfirmedValueExpiresLateByALaterOutage` states the rule | The same |
+| `returning_pair_revives_expired_values.py` (VE-83, VE-86) | Expected failures | The same |
 | `DowntimeTest.backwardStepOfAllWallClocks…` and `restartOfAllProcessesUnderSlowClocks…` | Wait 25 s for a measured age. The second's old scenario is an expected failure of VE-43, which replaces `slow_clock_restart_revives_expired_values.py`. | Wall time must pass the expiry too. |
 | `WriteRuleTest.siblingLimitIgnores…` | The limit ignores a value from its expiry stamp on | The tolerance of an eighth of the TTL is gone. |
 

@@ -77,7 +77,8 @@ An unconfirmed entry is now collected only once the shared age map proves its TT
 ### Smaller corrections
 
 - The watermark can now pass the bound of a live value. Reads and writes that collect a state limit it first (`KeyState.limitWatermark`).
-- Collection waits for a value's TTL by measured age, not for its period, and replaced entries do not wait. A copy of the model with this rule and with transferred ages had no violation in 30,000 histories, and still detected a collection without any age.
+- At first only values waited for their measured age before a collection, and replaced entries did not. A copy of the model with this rule and with transferred ages had no violation in 30,000 histories.
+  That was a wrong conclusion, because the model relaxes its checks for revivals under clock faults: after a jump, the entry of a deleted value was collected early, and the value could return.
 - A whole file is still freed only once wall time agrees, because files of formats 1 to 3 have estimated TTLs. That can only delay the return of disk space.
 - The sibling limit goes by the stamp clock alone. With both clocks, values that a measured age had hidden blocked their key, as in [VE-13](bugs/VE-13.md).
 - Two stopped nodes wait 300 ms for a running peer. Otherwise two hosts with fast clocks could move a running cluster.
@@ -89,6 +90,6 @@ An unconfirmed entry is now collected only once the shared age map proves its TT
 - A write of two nodes after a hidden pause is hidden early by that pause ([VE-15](bugs/VE-15.md)). Receipts had covered that unless a node also rebooted.
 - A backward step of all wall clocks can show an expired value until its measured age has reached its TTL ([VE-43](bugs/VE-43.md)). On real processes, values were read 28 s after their expiry when all nodes restarted under clocks that were 60 s slow.
   The measured time could hide a confirmed value that was written since the last skip. That would be one more rule, and was not built.
-- An unconfirmed value expires late by the downtime of its replicas.
+- An unconfirmed value expires late by the downtime of its replicas. If the older copy is only on a fallback, reads can hide it and show it again with correct clocks ([VE-83](bugs/VE-83.md)).
 
 The simulated store measures an uptime for each second of writes, and so hides values sooner than the real one, which has one for each file. `ReclamationTest.unconfirmedValuesExpire…` checks the real store.

@@ -140,10 +140,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
 | [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | fixed |
 | [VE-82](VE-82.md) | `repair verify` fails on a healthy cluster while its replicas collect a key | fixed |
-| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | fixed |
+| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | documented limit |
 | [VE-84](VE-84.md) | A report after a rollback replaced a true delivery record, and a restart that got `OK` was lost | fixed |
 | [VE-85](VE-85.md) | A hint with a conflict was never delivered over a slow link | fixed |
-| [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | fixed |
+| [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | documented limit |
 | [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
 | [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | redefined by the contract |
 | [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |

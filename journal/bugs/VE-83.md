@@ -1,6 +1,6 @@
 # VE-83: Two nodes that return together make quorum reads show expired values again
 
-Status: fixed
+Status: documented limit
 
 **Found by** an independent tester of the clocks (a model), on real processes, from a lead in random reboots. 0.4.0 has it too.
 
@@ -17,3 +17,5 @@ Skipping the lag at the jump was rejected by reasoning. The clock would then lea
 **Tests.** `LaggingStampTest.pairWithWritesOfTwoTimelinesRevivesNoExpiredValue` failed without the fix. `returning_pair_revives_expired_values.py` passes.
 
 **Cost.** None. No format changes.
+
+**With [one cluster clock](../cluster-clock.md).** It is back, as a cost of the contract. The values are unconfirmed, and a replica that was down has a younger copy. Quorum reads showed 11 of 50 values with a TTL of 15 s until 38 s after their writes, although `STALE` reads had hidden them.

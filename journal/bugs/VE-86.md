@@ -1,6 +1,6 @@
 # VE-86: A returning pair that takes a write makes reads show expired values again
 
-Status: fixed
+Status: documented limit
 
 **Found by** an independent tester (a model), by reading the fix of [VE-80](VE-80.md). The simulator and real processes confirmed it. It was not run on 0.4.0.
 
@@ -20,3 +20,5 @@ The entries also settle the tester's second lead. A node that returned with a mi
 
 **Cost.** 73 bytes a frame for each timeline, up to 9, only while a clock is unconfirmed and has met several. Frames have the list once every member runs 0.4.1. The clock's blob and samples have it too, and earlier releases ignore it.
 By reading, a later jump that records a lag still raises all earlier ones to the sum of the jumps.
+
+**With [one cluster clock](../cluster-clock.md).** It is back, as a cost of the contract. The values are unconfirmed, and a replica that was down has a younger copy. Quorum reads showed 11 of 50 values with a TTL of 15 s until 38 s after their writes, although `STALE` reads had hidden them.
