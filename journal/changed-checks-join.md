@@ -37,6 +37,9 @@ Each row gives a check of release 0.4.1, its successor and the reason. [The merg
 | `EndedSequenceTest`: reads, backups and feeds before repair are undecided or refused | `…BeforeRepairJoinsTheCopiesOfItsQuorum` | U. They now must succeed. |
 | `SupersededRetryMarkerTest` (VE-91) | `SupersededRetryTest.firstAttemptRefusesARestart…` | U |
 | `PurgeTest.expiredMarkerOfAnOldDiskRemovesNoAcknowledgedValue` | `expiredHintOfAnOldDiskRemovesOnlyAValueOfItsPeriod` | U. The value must stay after the period. |
+| `OldWriteTest`: a restart survives an old disk's delete, or a hint without a TTL | The same histories, in which it is removed | U |
+| `OldWriteTest`: five restarts or successors get `HINTED`, `OVERLOADED` or `SUPERSEDED` above the watermark | They must be acknowledged, and end on all replicas. | W |
+| `RestartSafetyTest.retriesOfARestartedSequence…`: some get `UNAVAILABLE`, and raise no health code | All must be acknowledged. `retryOfAWriteThatAContextReplaced…` checks the health code for such an error. | W |
 | `LateSequenceTest` and `RefusedWriteTest`: a restart or its successor gets `HINTED` or `ERR` | It must get `OK`. | W; stricter |
 | `LateSequenceTest.higherSequenceReplacesALowerOne…`: sequence 3 is refused | Sequence 1 is refused within the period, and sequence 3 is accepted after it. | W |
 | `MissedRetryTest.replicaThatMissedARetryGetsItsBound` | It waits for the retry's TTL before it expects no value. | R |

@@ -73,7 +73,7 @@ public final class WriteRule {
   }
 
   /** Returns what a store keeps of {@code joined}, which is the join of the other two states. */
-  public static KeyState completeJoin(KeyState current, KeyState delta, KeyState joined) {
+  static KeyState completeJoin(KeyState current, KeyState delta, KeyState joined) {
     return AbsorbedWrites.addTombstone(
         current, delta, OriginRules.removeVersions(current, delta, joined));
   }

@@ -193,14 +193,33 @@ class RestartSafetyTest {
     IntStream.range(0, 30).forEach(index -> retryWrite("vehicle" + index, 100).getResult());
     List<@Nullable ErrorCode> errorCodes = new ArrayList<>();
 
-    // Some of the retries arrive while their key is about to forget the higher sequence.
+    // The retries arrive before, at and after the end of the higher sequence's period.
     for (int index = 0; index < 30; index++) {
       cluster.runFor(Duration.ofSeconds(1));
       errorCodes.add(retryWrite("vehicle" + index, 1).getErrorCode());
       assertThat(listCodes()).isEmpty();
     }
 
-    assertThat(errorCodes).contains(ErrorCode.UNAVAILABLE);
+    assertThat(errorCodes).containsOnlyNulls();
+  }
+
+  @Test
+  void retryOfAWriteThatAContextReplacedIsNoFailingWrite() {
+    startCluster(3);
+    retryWrite("vehicle", 1).getResult();
+    byte[] context =
+        cluster
+            .waitForResponse(cluster.submitRead(cluster.getHost(1), "vehicle", false))
+            .getResult()
+            .context();
+    var delete = new WriteRequest(Key.of("vehicle"), null, null, 0, context, 0);
+    cluster.waitForResponse(cluster.submitWrite(cluster.getHost(1), delete)).getResult();
+
+    for (int index = 0; index < 4; index++) {
+      assertThat(retryWrite("vehicle", 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(listCodes()).isEmpty();
+    }
   }
 
   private Response<WriteOutcome> retryWrite(String key, long sequence) {

@@ -149,7 +149,7 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void oldDiskDoesNotReturnItsOnlyCopyOfADeleteAboveARestartedSequence() {
+  void onlyCopyOfADeleteOnAnOldDiskRemovesARestartedSequence() {
     waitUntilWatermarkPassesNow();
     cluster.isolateHost(first);
     assertThat(writeKey(first, "writer", 50, null, null, 0).getErrorCode())
@@ -165,10 +165,10 @@ class OldWriteTest extends SingleKeyScenario {
     first.replaceDisk(oldImage);
     first.start();
 
-    assertReplicasHold("writer:1");
+    assertReplicasHold();
   }
 
-  /** The first attempt of sequence 2 has a horizon that the delete covers, and ends its retry. */
+  /** The first attempt of sequence 2 has a horizon that sequence 100 covers. */
   private WriteOutcome retryRestartBesideItsEarlierAttempt() {
     SimulatedHost holder = fallbacks.get(0);
     fixture.runSeconds(1);
@@ -176,7 +176,7 @@ class OldWriteTest extends SingleKeyScenario {
     assertThat(putSequence(holder, 2, 0).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     cluster.getNetwork().heal();
     waitUntilHorizonPassesHighSequence(RepairFixture.HINT_OFFER_MESSAGE_ID);
-    storeUncheckedRestart(first, second, third);
+    storeRestart(first, second, third);
     return putSequence(first, 2, 0).getResult();
   }
 
@@ -193,25 +193,25 @@ class OldWriteTest extends SingleKeyScenario {
     assertThat(readValues(path, replicas)).isEqualTo(returnedValues);
   }
 
-  /** Sequence 100 has replaced sequence 50, whose permanent marker is on a fallback. */
+  /** Sequence 100 has replaced sequence 50, whose only copy is on a fallback. */
   @Test
-  void markerOfAReplacedSequenceKeepsARestartThatReadsShow() {
+  void hintWithoutATtlRemovesARestartThatReadsShow() {
     fixture.storeState(KEY, createWrite("writer", 50, fixture.getNowMs()), fallbacks.get(0));
 
     waitUntilHorizonPassesHighSequence(RepairFixture.HINT_OFFER_MESSAGE_ID);
-    storeUncheckedRestart(first, second, third);
+    storeRestart(first, second, third);
     assertThat(cluster.readValues(first, KEY)).containsExactly("writer:1");
 
     cluster.getNetwork().heal();
 
-    assertReplicasHold("writer:1");
+    assertReplicasHold();
     putSequence(first, 101, 0).getResult();
     assertReplicasHold("writer:101");
   }
 
   @Test
-  void restartGetsNoOkWhileAnEarlierAttemptCanStillReplaceIt() {
-    assertThat(retryRestartBesideItsEarlierAttempt()).isEqualTo(WriteOutcome.HINTED);
+  void restartThatGotOkSurvivesItsEarlierAttempt() {
+    assertThat(retryRestartBesideItsEarlierAttempt()).isEqualTo(WriteOutcome.OK);
 
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
@@ -233,10 +233,10 @@ class OldWriteTest extends SingleKeyScenario {
   void restartedSequenceContinuesOnAReplicaThatMissedTheRestart() {
     waitUntilHorizonPassesHighSequence(
         RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
-    storeUncheckedRestart(first, second);
+    storeRestart(first, second);
     first.crash();
 
-    assertThat(putSequence(third, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(putSequence(third, 2, 0).getResult()).isEqualTo(WriteOutcome.OK);
     first.start();
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
@@ -244,9 +244,9 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void directWriteContinuesAnUncheckedRestartWithoutOk() {
+  void directWriteContinuesARestartAboveTheWatermark() {
     waitUntilHorizonPassesHighSequence(RepairFixture.DESCRIBE_MESSAGE_ID);
-    storeUncheckedRestart(first, second, third);
+    storeRestart(first, second, third);
     var client = new DirectClient(cluster.getSimulator(), () -> 200_000);
     client.pollClocks(replicas);
     fixture.runSeconds(0.005);
@@ -256,27 +256,30 @@ class OldWriteTest extends SingleKeyScenario {
     client.write(
         replicas, null, new WriteRequest(Key.of(KEY), writer, writer, 2, null, 0), response);
 
-    assertThat(cluster.waitForResponse(response).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(cluster.waitForResponse(response).getResult()).isEqualTo(WriteOutcome.OK);
     cluster.getNetwork().heal();
     waitUntilWatermarkPassesNow();
     assertReplicasHold("writer");
   }
 
   @Test
-  void rolledBackReplicaConfirmsNoRefusalOfARestart() {
+  void rolledBackReplicaStoresTheSuccessorOfARestartThatItLost() {
     waitUntilHorizonPassesHighSequence(
         RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
     DiskImage oldImage = second.getDisk().getImage().copy();
-    storeUncheckedRestart(first, second);
+    storeRestart(first, second);
     first.crash();
     second.replaceDisk(oldImage);
     second.start();
     fixture.runSeconds(5);
 
-    assertThat(putSequence(third, 2, 0).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(putSequence(third, 2, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    first.start();
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:2");
   }
 
-  private void storeUncheckedRestart(SimulatedHost... hosts) {
+  private void storeRestart(SimulatedHost... hosts) {
     WriteTime time = getStamps(first).getWriteTime();
     KeyState restart =
         createWrite("writer", 1, time.stampMs())
@@ -286,15 +289,16 @@ class OldWriteTest extends SingleKeyScenario {
   }
 
   @Test
-  void erasedReplicaStoresNoRestartThatTheOthersRefuse() {
+  void erasedReplicaAndTheOthersAcceptTheSameRestart() {
     waitUntilHorizonPassesHighSequence(
         RepairFixture.DESCRIBE_MESSAGE_ID, RepairFixture.SUMMARIZE_MESSAGE_ID);
     third.replaceDisk(new DiskImage());
     third.start();
     fixture.runSeconds(10);
 
-    assertThat(putSequence(third, 1, 0).getErrorCode()).isEqualTo(ErrorCode.SUPERSEDED);
-    assertThat(fixture.getValues(third, KEY)).isEmpty();
+    assertThat(putSequence(third, 1, 0).getResult()).isEqualTo(WriteOutcome.OK);
+    cluster.getNetwork().heal();
+    assertReplicasHold("writer:1");
   }
 
   @Test

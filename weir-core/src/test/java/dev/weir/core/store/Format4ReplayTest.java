@@ -1,4 +1,4 @@
-package dev.weir.core.migration;
+package dev.weir.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
-package dev.weir.core.migration;
+package dev.weir.core.store;
 
-import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Format4;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.OriginRules;
