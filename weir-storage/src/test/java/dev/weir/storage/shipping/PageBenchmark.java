@@ -174,12 +174,14 @@ public final class PageBenchmark {
         .importPage(page.partitionIndex(), page.page(), state -> true)
         .thenCompose(
             imported -> {
+              List<KeyEntry> deltas =
+                  imported.remaining().stream().filter(entry -> entry.state().isLoaded()).toList();
               var result = new CompletableFuture<ApplyResult>();
-              target.applyRepairs(
-                  page.partitionIndex(),
-                  imported.remaining().stream().filter(entry -> entry.state().isLoaded()).toList(),
-                  Origin.REPAIR,
-                  result::complete);
+              if (deltas.isEmpty()) {
+                result.complete(ApplyResult.DURABLE);
+              } else {
+                target.applyRepairs(page.partitionIndex(), deltas, Origin.REPAIR, result::complete);
+              }
               return result;
             });
   }

@@ -48,6 +48,9 @@ public final class Handoff {
   /** Each round lists the newest time bucket again. */
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The same while an owner is cooled down, and a round could only free hints. */
+  private static final long COOL_DOWN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Bounds the steps that deletions have in the scheduler's queue. */
   private static final int MAX_REMOVAL_COUNT = 8;
 
@@ -188,10 +191,19 @@ public final class Handoff {
     for (HintedPartition partition : partitions.values()) {
       partition.updateUnresponsiveOwners(this::isResponsive, loop.getNanos());
       partition.owners.forEach(owner -> probeIfDue(deliveries, partition, owner));
-      if (!partition.isRoundRunning && loop.getNanos() - partition.nextRoundNanos >= 0) {
+      if (!partition.isRoundRunning && isRoundDue(partition)) {
         startRound(deliveries, partition);
       }
     }
+  }
+
+  private boolean isRoundDue(HintedPartition partition) {
+    long intervalNanos =
+        partition.hasDueDelivery() || partition.owners.stream().allMatch(isUsable)
+            ? ROUND_INTERVAL_NANOS
+            : COOL_DOWN_INTERVAL_NANOS;
+    return partition.lastRoundNanos == null
+        || loop.getNanos() - partition.lastRoundNanos >= intervalNanos;
   }
 
   private void probeIfDue(Deliveries deliveries, HintedPartition partition, NodeId owner) {
@@ -232,7 +244,7 @@ public final class Handoff {
     }
     long startNanos = loop.getNanos();
     partition.isRoundRunning = true;
-    partition.nextRoundNanos = startNanos + ROUND_INTERVAL_NANOS;
+    partition.lastRoundNanos = startNanos;
     Futures.detachFuture(
         loop,
         deliveries

@@ -44,7 +44,7 @@ final class HintedPartition {
   /** The cursor of the last deletion. */
   PullCursor removedCursor = PullCursor.START;
 
-  long nextRoundNanos;
+  @Nullable Long lastRoundNanos;
   boolean isRoundRunning;
   boolean isRemoving;
 
@@ -56,7 +56,6 @@ final class HintedPartition {
     index = placement.partitionIndex();
     owners = listRequiredOwners(placement, topology);
     dueNanos = nowNanos;
-    nextRoundNanos = nowNanos;
   }
 
   /**
@@ -99,6 +98,10 @@ final class HintedPartition {
             .filter(owner -> hasDeliveredSince(owner, nanos))
             .mapToInt(placement::getOwnerBit)
             .sum());
+  }
+
+  boolean hasDueDelivery() {
+    return !hasQuorumSince(dueNanos);
   }
 
   void requestDelivery(long nanos) {
