@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Fuzzer;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.Messenger;
-import dev.weir.core.replication.hint.HintOffer;
+import dev.weir.core.replication.pull.HintOffer;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Node;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.hint.HandoffStatus;
-import dev.weir.core.replication.hint.HintOffer;
+import dev.weir.core.replication.pull.HintOffer;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;

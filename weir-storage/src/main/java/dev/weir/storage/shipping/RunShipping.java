@@ -40,19 +40,39 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link RunStore} of a {@link LogStore}. Event loop only. */
-public record RunShipping(
-    StoreResources resources,
-    OperationRunner runner,
-    RunImporter importer,
-    KeyIndex index,
-    Supplier<ExpiryTime> expiryTime)
-    implements RunStore {
+public final class RunShipping implements RunStore {
   /** The most values that one import decompresses. The other entries remain without theirs. */
   private static final long MAX_REMAINING_VALUE_BYTES = 4 << 20;
 
   /** {@code runIndexes} are the groups of the entries that are not equal. */
   private record DecodedPage(
       ReceivedPage page, BitSet equalIndexes, Map<Long, BitSet> runIndexes) {}
+
+  private final StoreResources resources;
+  private final OperationRunner runner;
+  private final RunImporter importer;
+  private final KeyIndex index;
+  private final Supplier<ExpiryTime> expiryTime;
+
+  /** Apart, so that a page for a peer never waits for the sync of an import. */
+  private final MemoryQueue readQueue;
+
+  private final MemoryQueue importQueue;
+
+  public RunShipping(
+      StoreResources resources,
+      OperationRunner runner,
+      RunImporter importer,
+      KeyIndex index,
+      Supplier<ExpiryTime> expiryTime) {
+    this.resources = resources;
+    this.runner = runner;
+    this.importer = importer;
+    this.index = index;
+    this.expiryTime = expiryTime;
+    readQueue = new MemoryQueue(resources.loop, resources.valueBudget);
+    importQueue = new MemoryQueue(resources.loop, resources.valueBudget);
+  }
 
   @Override
   public List<RunSummary> listRuns(int partitionIndex) {
@@ -82,7 +102,8 @@ public record RunShipping(
       boolean includesValues,
       Predicate<KeyEntry> filter) {
     return runWithMemory(
-        3 * maxBytes,
+        readQueue,
+        2 * maxBytes,
         reservation -> {
           Run run = getActiveRun(partitionIndex, runId);
           IntSet expiredIds =
@@ -108,18 +129,10 @@ public record RunShipping(
   }
 
   private <T> CompletableFuture<T> runWithMemory(
-      long byteCount, Function<ValueBudget.Reservation, CompletableFuture<T>> action) {
-    return resources.valueBudget.runWithReservation(
-        ValueBudget.Use.BACKGROUND_LOAD,
-        reservation ->
-            runner.runQuery(
-                () -> {
-                  if (!reservation.tryAddBytes(byteCount)) {
-                    throw new StoreException(
-                        "the node has no memory for a page: byteCount=" + byteCount);
-                  }
-                  return action.apply(reservation);
-                }));
+      MemoryQueue queue,
+      long byteCount,
+      Function<ValueBudget.Reservation, CompletableFuture<T>> action) {
+    return runner.runQuery(() -> queue.runOperation(byteCount, action));
   }
 
   @Override
@@ -129,6 +142,7 @@ public record RunShipping(
       valueBytes += entry.state().isLoaded() ? entry.state().getValueBytes() : 0;
     }
     return runWithMemory(
+        readQueue,
         2 * valueBytes,
         reservation -> resources.pageThreads.call(() -> PageWriter.packEntries(entries)));
   }
@@ -148,6 +162,7 @@ public record RunShipping(
     return Futures.startAction(
         () ->
             runWithMemory(
+                importQueue,
                 ReceivedPage.estimateHeapBytes(page),
                 reservation ->
                     resources

@@ -3,6 +3,7 @@ package dev.weir.core.replication.hint;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.Deliveries;
+import dev.weir.core.replication.pull.HintOffer;
 import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;

@@ -288,6 +288,11 @@ public final class PartitionStates {
         // The store clears the watermark when it loses data; a crash can keep the saved time.
         clearTimes(index);
       }
+      if (!isForeign && foreignPartitions.get(index)) {
+        // Handoff may have deleted what a sync fetched before the view was durable.
+        generations.remove(index);
+        cursors.remove(index);
+      }
       foreignPartitions.set(index, isForeign);
     }
     appliedView = view;

@@ -2,7 +2,7 @@ package dev.weir.core.request.replica;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.hint.HintOffer;
+import dev.weir.core.replication.pull.HintOffer;
 import dev.weir.core.request.replica.ReplicaProtocol.ContextCheck;
 import dev.weir.core.request.replica.ReplicaProtocol.ContextReply;
 import dev.weir.core.request.replica.ReplicaProtocol.SequenceReply;

@@ -1,4 +1,4 @@
-package dev.weir.core.replication.hint;
+package dev.weir.core.replication.pull;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
@@ -11,7 +11,7 @@ import java.util.List;
 /** The metadata of some keys that the sender holds and that an owner may lack. */
 public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
   /** Lets a recipient that is throttled to its floor fetch the offers of several senders. */
-  static final long TIMEOUT_MS = 10_000;
+  public static final long TIMEOUT_MS = 10_000;
 
   private static final Codec<List<KeyEntry>> ENTRIES_CODEC = Codec.listOf(KeyEntry.METADATA_CODEC);
 
@@ -31,8 +31,8 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
               input -> new HintOffer(Wire.readVarInt(input), ENTRIES_CODEC.decode(input))),
           Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
 
-  /** As {@link #METHOD}, for {@link DisplacedHandoff}. */
-  static final RpcMethod<HintOffer, Long> DISPLACED_METHOD =
+  /** As {@link #METHOD}, for the offers of a displaced process. */
+  public static final RpcMethod<HintOffer, Long> DISPLACED_METHOD =
       new RpcMethod<>(
           70,
           "displaced offer",
