@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the examples from the unpacked release, against three nodes with TLS and a password. */
 @DisabledIfSystemProperty(named = "quick", matches = ".*", disabledReason = "no tarball is built")
@@ -263,6 +264,17 @@ class ExamplesIT {
 
     assertThat(runScript(0, "printf partial > scanned; %s; cat scanned".formatted(command)))
         .matches("partial\n\\{.*scanned-line.*\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"scan", "changes --cursor START --until-caught-up"})
+  @ExpectedToFail("FE-31: a command without state cannot see the partial line in its pipe")
+  void firstEntryIsWholeAfterAPartialLineInAReusedPipe(String command) {
+    putValue("piped-line", "1", WriteOptions.ofWriter("writer", 1));
+    String script = "(printf partial; bin/weir %s --host %s --match piped-line) | cat";
+
+    assertThat(runScript(0, script.formatted(command, address)).lines())
+        .anyMatch(it -> it.matches("\\{.*piped-line.*"));
   }
 
   @Test

@@ -121,7 +121,7 @@ class ReleaseArchiveIT {
   }
 
   @Test
-  void resumesTheLinkWhoseLaterWritesReplaceImportedValues() throws InterruptedException {
+  void resumesTheLinkAndCopiesAllKeysInBothDirections() throws InterruptedException {
     assumeTrue(expectedDirectories.has("source_ports"));
     startArchivedCluster();
     List<Integer> sourcePorts = toPorts(expectedDirectories.get("source_ports"));
@@ -132,19 +132,28 @@ class ReleaseArchiveIT {
     expected.putAll(toValues(expectedDirectories.get("unlinked_values")));
     replaceLinkedValues(sourceAddress, expected);
     Path linkDirectory = directory.resolve("data-directories/link");
-    var linkOutput = new StringWriter();
+    assertThat(runLink(sourceAddress, formatAddress(0), linkDirectory))
+        .doesNotContain("copying all keys again");
+    assertValues(expected);
 
+    runLink(sourceAddress, formatAddress(0), directory.resolve("second-link"));
+    assertValues(expected);
+
+    runLink(formatAddress(0), sourceAddress, directory.resolve("failback-link"));
+    runLink(sourceAddress, formatAddress(0), linkDirectory);
+    assertValues(expected);
+    ports = sourcePorts;
+    assertValues(expected);
+  }
+
+  /** Returns the output of the link, once the target has caught up. */
+  private static String runLink(String source, String target, Path linkDirectory)
+      throws InterruptedException {
+    var output = new StringWriter();
     String[] arguments = {
-      "replication",
-      "run",
-      "--host",
-      sourceAddress,
-      "--target",
-      formatAddress(0),
-      "--dir",
-      linkDirectory.toString()
+      "replication", "run", "--host", source, "--target", target, "--dir", linkDirectory.toString()
     };
-    var link = new Thread(() -> executeCommand(linkOutput, arguments));
+    var link = new Thread(() -> executeCommand(output, arguments));
     link.start();
     try {
       runCommand("replication", "wait", "--dir", linkDirectory.toString());
@@ -152,9 +161,7 @@ class ReleaseArchiveIT {
       link.interrupt();
       link.join();
     }
-
-    assertValues(expected);
-    assertThat(linkOutput.toString()).doesNotContain("copying all keys again");
+    return output.toString();
   }
 
   private static void replaceLinkedValues(String address, Map<String, List<String>> expected) {
@@ -205,6 +212,9 @@ class ReleaseArchiveIT {
 
     restoreBackup("source");
     restoreBackup("final");
+    if (expectedBackups.has("before-first-loss")) {
+      restoreBackup("before-first-loss");
+    }
     assertValues(expected);
 
     restoreBackup("before-loss");

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -81,18 +80,10 @@ public final class BackupReader {
     return new BackupResult(startedAt, pass.run("checked", files, PartitionFile::readPages));
   }
 
-  /** {@code presumedReplacedCount} values were skipped or removed as presumed replaced. */
-  public record RestoreResult(BackupResult backup, long presumedReplacedCount) {}
+  public BackupResult restoreFiles(ParallelPass pass, RestoreTarget cluster) {
 
-  public RestoreResult restoreFiles(ParallelPass pass, RestoreTarget cluster) {
-    var presumedReplacedCount = new LongAdder();
     Function<PartitionFile, FileRestore> createRestore =
-        file ->
-            new FileRestore(
-                file,
-                cluster.getPartitionCount(),
-                (partitionIndex, body) ->
-                    presumedReplacedCount.add(cluster.restorePage(partitionIndex, body)));
+        file -> new FileRestore(file, cluster.getPartitionCount(), cluster::restorePage);
     try {
       Predicate<KeyState> isExpiring = BackupReader::hasOnlyExpiringWrites;
       ParallelPass.Totals persistent =
@@ -107,7 +98,7 @@ public final class BackupReader {
               "restored the other keys in",
               (file, counter) -> createRestore.apply(file).restorePages(isExpiring, counter));
       ParallelPass.Totals totals = addTotals(persistent, expiring);
-      return new RestoreResult(new BackupResult(startedAt, totals), presumedReplacedCount.sum());
+      return new BackupResult(startedAt, totals);
     } catch (CommandException e) {
       throw new CommandException(
           "the restore is incomplete: " + e.getMessage() + "; it is safe to repeat the command", e);

@@ -132,8 +132,17 @@ public record Replication(
               tasks.stream()
                   .map(task -> CompletableFuture.runAsync(task, threads))
                   .toArray(CompletableFuture<?>[]::new));
+      long reportedCount = 0;
       for (long saveCount = 0; !failure.isDone(); saveCount++) {
         ReplicationState state = monitor.createState(streams);
+        long count = standby.getPresumedReplacedCount();
+        if (count > 2 * reportedCount) { // Bounds the log of a writer that keeps restarting.
+          reportedCount = count;
+          log.println(
+              "weir: the standby has skipped or removed %,d values that it presumes replaced; a writer that restarted its sequence needs a higher EPOCH"
+                  .formatted(count));
+          log.flush();
+        }
         state.writeTo(directory);
         if (saveCount % SAVES_PER_METRICS_FILE == 0) {
           state.writeMetricsTo(directory);

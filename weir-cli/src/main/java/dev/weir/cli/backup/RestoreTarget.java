@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class RestoreTarget {
   private final PageClient cluster;
   private final SavedValues savedValues;
   private final Set<BackupSource.Flag> flags;
+  private final AtomicLong presumedReplacedCount = new AtomicLong();
 
   /** Every page gets {@code flags}. Throws {@link CommandException} for an earlier release. */
   public RestoreTarget(
@@ -44,8 +46,13 @@ public final class RestoreTarget {
     return savedValues.findDirectory();
   }
 
-  /** As {@link PageClient#restorePage}. */
-  long restorePage(int partitionIndex, RestorePage original) {
+  /** Counts the values that the pages so far have skipped or removed as presumed replaced. */
+  public long getPresumedReplacedCount() {
+    return presumedReplacedCount.get();
+  }
+
+  /** Returns once the page is durable on a quorum. */
+  void restorePage(int partitionIndex, RestorePage original) {
     var body = new RestorePage(original.page(), original.source().withFlags(flags));
     List<KeyEntry> entries =
         body.page().entries().stream()
@@ -55,7 +62,7 @@ public final class RestoreTarget {
     if (!entries.isEmpty()) {
       savePresumedReplacedValues(partitionIndex, body.source(), entries);
     }
-    return cluster.restorePage(partitionIndex, body);
+    presumedReplacedCount.addAndGet(cluster.restorePage(partitionIndex, body));
   }
 
   private void savePresumedReplacedValues(

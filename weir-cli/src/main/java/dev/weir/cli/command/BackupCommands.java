@@ -159,15 +159,15 @@ public final class BackupCommands {
       var hold = new CollectionHold(cluster);
       try (hold) {
         reader.verifyFiles(pass);
-        printRestoreResult(reader.restoreFiles(pass, target), target.findSavedDirectory());
+        printRestoreResult(reader.restoreFiles(pass, target), target);
       }
     }
 
-    private void printRestoreResult(
-        BackupReader.RestoreResult result, @Nullable Path savedDirectory) {
-      long count = result.presumedReplacedCount();
+    private void printRestoreResult(BackupResult result, RestoreTarget target) {
+      long count = target.getPresumedReplacedCount();
+      Path savedDirectory = target.findSavedDirectory();
       ObjectNode json =
-          describeResult("restored", result.backup())
+          describeResult("restored", result)
               .put("presumed_replaced_count", count)
               .put("saved_directory", savedDirectory == null ? null : savedDirectory.toString());
       String message = json.path("message").asText();

@@ -89,6 +89,30 @@ class CompletenessTest {
   }
 
   @Test
+  void waitOutlastsTheStartOfANewLink() {
+    Path linkDirectory = directory.resolve("link");
+    var link =
+        new Replication(source.createSeeds(), target.createSeeds(), Set.of(), linkDirectory, log);
+    linkThread.execute(
+        () -> {
+          Polling.sleep(Duration.ofSeconds(1));
+          link.runStreams(ALL_SLOTS, 1);
+        });
+
+    assertThat(Replication.awaitCompleteness(linkDirectory, SUCCESS_TIMEOUT)).isTrue();
+  }
+
+  @Test
+  void linkLogsTheValuesThatAreOnlyPresumedReplaced() {
+    source.entries = List.of(createEntry());
+    target.presumedReplacedCount = 3;
+
+    startLink(target.createSeeds());
+
+    assertThat(logText.toString()).containsOnlyOnce("skipped or removed 3 values");
+  }
+
+  @Test
   void idleLinkCopiesAllKeysAgainAfterLossInStandby() {
     startLink(target.createSeeds());
     assertThat(source.countRequests("/v1/backup/page")).isEqualTo(1);

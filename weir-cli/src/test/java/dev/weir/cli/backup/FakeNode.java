@@ -39,6 +39,7 @@ final class FakeNode implements AutoCloseable {
   final AtomicInteger backlogPageCount = new AtomicInteger();
 
   volatile int restartCount;
+  volatile int presumedReplacedCount;
   volatile boolean refusesProbes;
   volatile String clusterId;
   volatile boolean isUpgraded = true;
@@ -156,7 +157,7 @@ final class FakeNode implements AutoCloseable {
         restoredPages.add(RestorePage.fromBytes(exchange.getRequestBody().readAllBytes()));
       }
       Polling.sleep(restoreDelay);
-      sendJson(exchange, 200, "{}");
+      sendJson(exchange, 200, "{'presumed_replaced_count': %d}".formatted(presumedReplacedCount));
     } else if (refusesProbes) {
       sendJson(exchange, 503, "{'message': 'no quorum'}");
     } else if (query.contains("cursor=NOW") || query.contains("loss" + lossCount)) {

@@ -6,12 +6,15 @@ import static dev.weir.sim.RepairFixture.createWrite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.weir.core.Node;
 import dev.weir.core.clock.StampState;
 import dev.weir.core.request.backup.BackupPage;
+import dev.weir.core.request.backup.ClockJumpException;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;
+import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.range.RangeQuery;
 import dev.weir.core.request.range.RangeResult;
@@ -59,6 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives the page calls as {@code weir backup} and {@code weir restore} do. */
 class BackupTest {
+  private static final long HOUR_MS = 3_600_000;
   private static final int CLOCK_MESSAGE_ID = 19;
   private static final int RESTORE_MESSAGE_ID = 113;
   private static final int RESTORE_BATCH_KEY_COUNT = 20;
@@ -299,6 +303,80 @@ class BackupTest {
 
     assertThat(target.cluster.readValues(target.first, "imported")).hasSize(countsDowntime ? 0 : 1);
     assertThat(target.cluster.readValues(target.first, "own")).hasSize(countsDowntime ? 0 : 1);
+  }
+
+  @Test
+  void clockJumpOfOverAnHourNeedsAConfirmation() {
+    var target = new RepairFixture(configureThreeNodes());
+    List<KeyEntry> backup = createBackupWithLead(target, 2 * HOUR_MS);
+
+    CompletableFuture<Integer> refused = submitRestore(target, createBody(backup));
+    target.cluster.runUntil(refused::isDone, Duration.ofMinutes(1));
+
+    assertThatThrownBy(refused::join).hasCauseInstanceOf(ClockJumpException.class);
+    assertThat(target.cluster.readValues(target.first, "key")).isEmpty();
+    assertClockLeads(target, 0);
+    backupSource = backupSource.withFlags(Set.of(BackupSource.Flag.ACCEPTS_CLOCK_JUMP));
+    restoreBackup(target, backup, () -> {});
+    assertThat(target.cluster.readValues(target.first, "key")).hasSize(1);
+    assertClockLeads(target, 2 * HOUR_MS);
+  }
+
+  @Test
+  void clockJumpUpToWallTimeNeedsNoConfirmation() {
+    var target = new RepairFixture(configureThreeNodes().setting("ttl.count_downtime", "false"));
+    target.cluster.getHosts().forEach(SimulatedHost::cutPower);
+    target.cluster.runFor(Duration.ofHours(2));
+    target.cluster.getHosts().forEach(SimulatedHost::start);
+    target.runSeconds(20);
+
+    restoreBackup(target, createBackupWithLead(target, 0), () -> {});
+
+    assertClockLeads(target, 0);
+  }
+
+  /** The jump passes the bounds of the target's own values, but ends none of their periods. */
+  @Test
+  void clockJumpHidesNoValueAndForgetsNoDelete() {
+    var target = new RepairFixture(configureThreeNodes());
+    submitWrite(target, "kept", "value", "a", 1, 600).getResult();
+    submitWrite(target, "deleted", "value", "a", 1, 600).getResult();
+    RestorePage ownBackup = createBody(readBackup(target, () -> {}));
+    restoreBackup(target, createBackupWithLead(target, HOUR_MS - 60_000), () -> {});
+    waitForWatermark(target, target.getNowMs() + HOUR_MS / 2);
+    SimulatedCluster cluster = target.cluster;
+    target.third.crash();
+    ReadResult read =
+        cluster.waitForResponse(cluster.submitRead(target.first, "deleted", false)).getResult();
+    var delete = new WriteRequest(Key.of("deleted"), null, null, 0, read.context(), 0);
+    cluster.waitForResponse(cluster.submitWrite(target.first, delete)).getResult();
+    target.runSeconds(30);
+    target.third.start();
+    target.runSeconds(60);
+    assertThat(cluster.readValues(target.third, "deleted")).as("after the repair").isEmpty();
+
+    backupSource = ownBackup.source();
+    restoreBackup(target, ownBackup.page().entries(), () -> {});
+
+    assertThat(cluster.readValues(target.third, "deleted")).as("after the restore").isEmpty();
+    assertThat(cluster.readValues(target.third, "kept")).containsExactly("value");
+  }
+
+  private List<KeyEntry> createBackupWithLead(RepairFixture target, long leadMs) {
+    backupSource = new BackupSource(7, target.getNowMs(), leadMs);
+    return List.of(
+        new KeyEntry(Key.of("key"), createWrite("writer", 1, target.getNowMs() + leadMs)));
+  }
+
+  private static void assertClockLeads(RepairFixture target, long expectedLeadMs) {
+    target.runSeconds(1);
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      CompletableFuture<Long> stampMs =
+          target.cluster.submitCall(
+              host, node -> CompletableFuture.completedFuture(node.getBackup().getStampMs()));
+      target.cluster.runUntil(stampMs::isDone, Duration.ofSeconds(1));
+      assertThat(stampMs.join() - target.getNowMs()).isCloseTo(expectedLeadMs, within(5_000L));
+    }
   }
 
   @Test

@@ -10,7 +10,9 @@ import dev.weir.core.version.ClusterOrigin;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
+import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBounds;
+import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
@@ -19,7 +21,10 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Each encoded state is what release 0.3.0 stored in the standby for a backup of the primary. */
+/**
+ * Restores that meet the results of earlier releases' restores. Each encoded state is what release
+ * 0.3.0 stored in the standby for a backup of the primary.
+ */
 class LegacyImportTest {
   private static final long START_MS = 1_800_000_000_000L;
   private static final long NOW_MS = START_MS + 10_800_000;
@@ -142,6 +147,50 @@ class LegacyImportTest {
     assertThat(
             readDots(restoreToStandby(createWrite(WRITER_DOT, NOW_MS), NOW_MS, PROLONGED_MARKER)))
         .containsExactly(WRITER_DOT);
+  }
+
+  @Test
+  void writeThatRelease041HasRestoredIsNotStoredAgain() {
+    KeyState primary = createWrite(WRITER_DOT, START_MS);
+    KeyState standby = importAsRelease041(primary, PRIMARY_ID, START_MS + 200);
+
+    assertThat(restoreToStandby(primary, NOW_MS, standby)).isSameAs(standby);
+    assertThat(restoreState(standby, STANDBY_ID, NOW_MS, primary, PRIMARY_ID)).isSameAs(primary);
+  }
+
+  @Test
+  void importOfRelease041KeepsItsExpiryInAnotherCluster() {
+    Version value = Version.ofValue(WRITER_DOT, START_MS, NOW_MS + 1_000, new byte[1]);
+    KeyState standby =
+        importAsRelease041(KeyState.ofWrite(value, VersionVector.EMPTY), PRIMARY_ID, NOW_MS - 1);
+
+    KeyState third = restoreState(standby, STANDBY_ID, NOW_MS, KeyState.EMPTY, 3);
+
+    assertThat(new ReadTime(NOW_MS, NOW_MS).hasLiveVersion(third)).isTrue();
+    assertThat(new ReadTime(NOW_MS + 1_000, NOW_MS + 1_000).hasLiveVersion(third)).isFalse();
+  }
+
+  /** The primary's clock lags, so its restart has a stamp within the standby's ended period. */
+  @Test
+  void failbackJoinsNoOriginsThatWouldRemoveARestart() {
+    Version restart =
+        Version.ofValue(WRITER_DOT, NOW_MS - 1, Version.NEVER_EXPIRES, new byte[1])
+            .withStamp(START_MS, START_MS);
+    Version ended =
+        Version.ofValue(
+            new Dot(WRITER_DOT.actor(), 100, 0), START_MS, START_MS + 1_000, new byte[1]);
+    KeyState primary = KeyState.ofWrite(restart, VersionVector.EMPTY);
+    KeyState standby =
+        KeyState.ofDatedWrite(ended, START_MS + Bounds.DEFAULT_GRACE_MS, VersionVector.EMPTY)
+            .merge(importAsRelease041(primary, PRIMARY_ID, NOW_MS));
+
+    assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, primary, PRIMARY_ID)))
+        .containsExactly(WRITER_DOT);
+  }
+
+  private static KeyState importAsRelease041(KeyState backup, long sourceId, long stampMs) {
+    return OriginMapper.mapOrigins(backup, it -> it.withClusterId(sourceId))
+        .mapVersions(it -> it.withStamp(stampMs, it.horizonMs()));
   }
 
   private static KeyState restoreBothToThirdCluster() {
