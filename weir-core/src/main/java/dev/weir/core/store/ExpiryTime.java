@@ -1,7 +1,13 @@
 package dev.weir.core.store;
 
+import dev.weir.core.version.Coverage;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.PrunedVersionBound;
+import dev.weir.core.version.RangeCoverage;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.function.ToLongFunction;
 
 /**
@@ -84,10 +90,55 @@ public record ExpiryTime(long wallMs, long stampMs, long uptimeMs, AgeProof ages
   public long limitWatermark(
       KeyState state, long watermarkMs, ToLongFunction<Version> storedUptimes) {
     return state.limitWatermark(
-        watermarkMs,
+        limitByReplacedWrites(state, watermarkMs),
         version ->
             (version.kind() == Version.Kind.VALUE && !hasExpired(version, storedUptimes))
                 || mayBeLiveElsewhere(version));
+  }
+
+  /**
+   * A replica that was down, or a backup, can hold a live copy of a replaced write until the age of
+   * that write has reached its period. Its entry, range or floor stays until then.
+   */
+  private long limitByReplacedWrites(KeyState state, long watermarkMs) {
+    long limitMs = watermarkMs;
+    for (Coverage coverage : state.vector().getCoverages()) {
+      if (coverage instanceof WriterCoverage writer) {
+        for (WriterEntry entry : writer.getEntries()) {
+          if (!state.hasVersion(entry.dot())) {
+            limitMs =
+                limitByPeriod(limitMs, entry.localBoundMs(), entry.boundMs() - entry.timestampMs());
+          }
+        }
+      } else if (hasReplacedWrite(state, (RangeCoverage) coverage)) {
+        limitMs =
+            limitByPeriod(
+                limitMs,
+                coverage.getLocalBoundMs(),
+                coverage.getBoundMs() - coverage.getLatestTimeMs());
+      }
+    }
+    for (PrunedVersionBound floor : state.vector().getFloors().entries()) {
+      limitMs = limitByPeriod(limitMs, floor.localBoundMs(), floor.boundMs() - floor.generatedMs());
+    }
+    return limitMs;
+  }
+
+  private static boolean hasReplacedWrite(KeyState state, RangeCoverage ranges) {
+    long[] limits = ranges.limits();
+    return limits.length > 2
+        || limits[0] != limits[1]
+        || !state.hasVersion(new Dot(ranges.actor(), limits[0], 0));
+  }
+
+  /** A purge cannot wait for an age, which has not started. */
+  private long limitByPeriod(long limitMs, long localBoundMs, long periodMs) {
+    if (localBoundMs >= limitMs || periodMs <= 0) {
+      return limitMs;
+    }
+    long startMs = localBoundMs - periodMs;
+    long provenMs = ages.getProvenStampMs(startMs, startMs);
+    return provenMs == AgeProof.UNPROVEN || provenMs >= localBoundMs ? limitMs : localBoundMs;
   }
 
   /**

@@ -336,15 +336,20 @@ class BackupTest {
   }
 
   /** The jump passes the bounds of the target's own values, but ends none of their periods. */
-  @Test
-  void clockJumpHidesNoValueAndForgetsNoDelete() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clockJumpHidesNoValueAndForgetsNoDelete(boolean hasWriter) {
     var target = new RepairFixture(configureThreeNodes());
     submitWrite(target, "kept", "value", "a", 1, 600).getResult();
-    submitWrite(target, "deleted", "value", "a", 1, 600).getResult();
+    byte[] writer = hasWriter ? "a".getBytes(UTF_8) : null;
+    var write =
+        new WriteRequest(
+            Key.of("deleted"), "value".getBytes(UTF_8), writer, hasWriter ? 1 : 0, null, 600);
+    SimulatedCluster cluster = target.cluster;
+    cluster.waitForResponse(cluster.submitWrite(target.first, write)).getResult();
     RestorePage ownBackup = createBody(readBackup(target, () -> {}));
     restoreBackup(target, createBackupWithLead(target, HOUR_MS - 60_000), () -> {});
     waitForWatermark(target, target.getNowMs() + HOUR_MS / 2);
-    SimulatedCluster cluster = target.cluster;
     target.third.crash();
     ReadResult read =
         cluster.waitForResponse(cluster.submitRead(target.first, "deleted", false)).getResult();
