@@ -1,6 +1,6 @@
 # Origins: a restore is an ordinary merge
 
-This entry supersedes the restore rules in [backup.md](backup.md) and in the BK bug files of 0.3.0.
+[Restore as a merge](restore-as-merge.md) supersedes this entry for writers. This entry supersedes the restore rules in [backup.md](backup.md) and in the BK bug files of 0.3.0.
 
 ## Problem
 
