@@ -228,6 +228,26 @@ class ReleaseArchiveIT {
     }
   }
 
+  @Test
+  void continuesTheChainOfBackups() {
+    assumeTrue(expectedDirectories.has("cursor"));
+    startArchivedCluster();
+    Path backups = directory.resolve("backups");
+
+    runWeir(
+        "backup",
+        "--dir",
+        backups.resolve("next").toString(),
+        "--since",
+        backups.resolve("final").toString());
+    servers.forEach(WeirServer::close);
+    servers.clear();
+    startNewCluster();
+    restoreBackup("next");
+
+    assertValues(toValues(expectedDirectories.get("values")));
+  }
+
   private void restoreDiscardedValues() throws IOException {
     try (Stream<Path> files = Files.walk(directory.resolve("data-directories/n0/discarded"), 2)) {
       for (Path shard : files.filter(it -> getName(it).startsWith("slots-")).toList()) {
