@@ -12,15 +12,19 @@ import java.util.function.Predicate;
  * turns, so a flooded partition loses only its own operations.
  *
  * <p>An operation may wait for {@code maxWaitNanos}, which covers a burst, a pause or a cold node.
- * A queue is overloaded once an operation has waited that long, or if it is among the longer ones
- * while all together exceed {@link #MAX_BURST_BYTES}. More waiting then adds latency and no
- * throughput, so its limit is {@link #MAX_OVERLOAD_WAIT_NANOS} until it is empty.
+ * Beyond that, waiting adds latency and no throughput. So the limit of a queue that keeps shedding
+ * falls towards {@link #MIN_WAIT_LIMIT_NANOS}, and stays low until the queue is empty. While all
+ * queues together exceed {@link #MAX_BURST_BYTES}, the limits of the longer ones fall at once by
+ * that excess.
  *
  * <p>{@link ClientAdmission} bounds the memory. Event loop only.
  */
 final class Backlog {
   static final long MAX_BURST_BYTES = 64 << 20;
-  static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long MIN_WAIT_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A queue that drains after a pause shortens faster, so it loses only its oldest operations. */
+  static final long LIMIT_STEP_NANOS = NodeHealth.TICK_NANOS / 5;
 
   /** Sends an operation, or returns false if it must wait. */
   interface Sender {
@@ -32,10 +36,15 @@ final class Backlog {
     private final ReplicaGroup group;
     private final ArrayDeque<ClientOperation<?>> operations = new ArrayDeque<>();
     private long sizeBytes;
-    private boolean isOverloaded;
+    private long waitLimitNanos;
 
-    private Queue(ReplicaGroup group) {
+    private Queue(ReplicaGroup group, long waitLimitNanos) {
       this.group = group;
+      this.waitLimitNanos = waitLimitNanos;
+    }
+
+    private void lowerLimit(long limitNanos) {
+      waitLimitNanos = Math.min(waitLimitNanos, Math.max(MIN_WAIT_LIMIT_NANOS, limitNanos));
     }
   }
 
@@ -69,7 +78,7 @@ final class Backlog {
 
   private Queue reserveBytes(ReplicaGroup group, ClientOperation<?> operation) {
     if (group.queue == null) {
-      group.queue = new Queue(group);
+      group.queue = new Queue(group, maxWaitNanos);
       queues.add(group.queue);
     }
     group.queue.sizeBytes += operation.weightBytes;
@@ -99,9 +108,15 @@ final class Backlog {
   void runTick(long nowNanos) {
     long totalBytes = queues.stream().mapToLong(queue -> queue.sizeBytes).sum();
     for (Queue queue : queues) {
-      queue.isOverloaded |=
-          totalBytes > MAX_BURST_BYTES && queue.sizeBytes * queues.size() >= totalBytes;
+      if (totalBytes > MAX_BURST_BYTES && queue.sizeBytes * queues.size() >= totalBytes) {
+        long waitNanos = nowNanos - queue.operations.element().startNanos;
+        queue.lowerLimit((long) ((double) waitNanos * MAX_BURST_BYTES / totalBytes));
+      }
+      long initialBytes = queue.sizeBytes;
       shedExpiredOperations(queue, nowNanos);
+      if (queue.sizeBytes < initialBytes) {
+        queue.lowerLimit(queue.waitLimitNanos - LIMIT_STEP_NANOS);
+      }
     }
     sendOperations(group -> true, nowNanos);
   }
@@ -113,12 +128,9 @@ final class Backlog {
       if (operation.done || operation.getSendCount() > 0) {
         continue;
       }
-      long limitNanos =
-          queue.isOverloaded ? Math.min(maxWaitNanos, MAX_OVERLOAD_WAIT_NANOS) : maxWaitNanos;
-      if (nowNanos - operation.startNanos < limitNanos) {
+      if (nowNanos - operation.startNanos < queue.waitLimitNanos) {
         return;
       }
-      queue.isOverloaded = true;
       queue.sizeBytes -= operation.weightBytes;
       iterator.remove();
       shedder.accept(operation);

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,8 @@ final class DirectRouter {
     if (readyCount >= 2 || (readyCount == 1 && fallback != null && !hasBusyReplica)) {
       return trySendToReplicas(operation, group, fallback, nowNanos);
     }
-    if (readyCount + delayedCount < (fallback == null ? 2 : 1)) {
+    if (readyCount + delayedCount < (fallback == null ? 2 : 1)
+        && !areAllNodesPausing(group, operation, nowNanos)) {
       return trySendToCoordinator(operation, CoordinationReason.STALLED, nowNanos);
     }
     for (int index = 0; isWrite && index < REPLICA_COUNT; index++) {
@@ -137,6 +139,19 @@ final class DirectRouter {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether a replica is silent, and the best coordinator has recently been so too. That
+   * ends before the backlog would shed {@code operation}, so that it can outlast a long pause.
+   */
+  private boolean areAllNodesPausing(
+      ReplicaGroup group, ClientOperation<?> operation, long nowNanos) {
+    ServerNode coordinator = router.selectNode(operation, nowNanos);
+    return nowNanos - operation.startNanos < dispatcher.config.timeoutNanos() / 4
+        && coordinator != null
+        && !coordinator.isHealthy()
+        && Stream.of(group.replicas).anyMatch(ServerNode::isSilent);
   }
 
   private int countReplicas(ReplicaState state) {
@@ -234,7 +249,7 @@ final class DirectRouter {
               ? 0
               : connection.getFlushDelayNanos(nowNanos)
                   + connection.getPendingReadCount() * NANOS_PER_READ;
-      if (connection.node.health.getState() != NodeHealth.State.HEALTHY) {
+      if (!connection.node.isHealthy()) {
         delayNanos += lateNanos;
       }
       if (delayNanos < minDelayNanos && isPrompt(connection, nowNanos)) {

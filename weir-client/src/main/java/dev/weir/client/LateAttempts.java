@@ -28,7 +28,7 @@ final class LateAttempts {
         failOver(node, connection, nowNanos);
       }
       connection.hedgeCursor = sendHedges(connection.inFlight, connection.hedgeCursor, nowNanos);
-      if (healthiest != null && !healthiest.isSilent()) {
+      if (healthiest != null && healthiest.isHealthy()) {
         abandonStalledCopies(node, connection, nowNanos);
       }
     }
@@ -36,7 +36,8 @@ final class LateAttempts {
 
   /**
    * Stops waiting for the direct requests of a node that has answered none for {@link
-   * ReplicaState#MAX_LAG_NANOS}. A node that is only overloaded answers some.
+   * ReplicaState#MAX_LAG_NANOS}. A node that is only overloaded answers some. The caller has found
+   * a healthy coordinator.
    */
   private void abandonStalledCopies(ServerNode node, Connection connection, long nowNanos) {
     long resendClockNanos = dispatcher.stallDetector.getResendClockNanos();

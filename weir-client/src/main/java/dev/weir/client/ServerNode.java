@@ -48,6 +48,10 @@ final class ServerNode {
     return connection != null && connection.isFull(nowNanos);
   }
 
+  boolean isHealthy() {
+    return health.getState() == NodeHealth.State.HEALTHY;
+  }
+
   boolean isSilent() {
     return health.getState() == NodeHealth.State.UNRESPONSIVE;
   }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class BacklogTest {
   private static final long MAX_WAIT_NANOS = 1_000_000_000;
-  private static final long SHORT_WAIT_NANOS = Backlog.MAX_OVERLOAD_WAIT_NANOS;
+  private static final long SHORT_WAIT_NANOS = Backlog.MIN_WAIT_LIMIT_NANOS;
 
   private final ReplicaGroup flooded = new ReplicaGroup(new ServerNode[0], new ServerNode[0], 0);
   private final ReplicaGroup other = new ReplicaGroup(new ServerNode[0], new ServerNode[0], 0);
@@ -55,23 +55,39 @@ class BacklogTest {
     assertThat(sent).containsExactly(first, second);
   }
 
+  /** Runs ticks with 10 arrivals each, and returns the time after the last. */
+  private long runTicks(long startNanos, int tickCount, int roomCountPerTick) {
+    long nowNanos = startNanos;
+    for (int tick = 0; tick < tickCount; tick++) {
+      for (int index = 0; index < 10; index++) {
+        submitOperation(flooded, nowNanos);
+      }
+      nowNanos += NodeHealth.TICK_NANOS;
+      roomCount = sent.size() + roomCountPerTick;
+      backlog.runTick(nowNanos);
+    }
+    return nowNanos;
+  }
+
   @Test
-  void shortensTheWaitOfAnOverloadedGroupUntilItsQueueIsEmpty() {
-    var expired = submitOperation(flooded, 0);
-    var old = submitOperation(flooded, MAX_WAIT_NANOS - SHORT_WAIT_NANOS);
-    var oldOfOtherGroup = submitOperation(other, 1);
-    var young = submitOperation(flooded, MAX_WAIT_NANOS - 1);
-    backlog.runTick(MAX_WAIT_NANOS - 1);
+  void pauseJustBeyondTheLimitShedsOnlyTheOldestOperations() {
+    long nowNanos = runTicks(0, (int) (MAX_WAIT_NANOS / NodeHealth.TICK_NANOS) + 10, 0);
+    runTicks(nowNanos, 400, 20);
+
+    assertThat(shed).hasSizeBetween(100, 150);
+    assertThat(flooded.queue).isNull();
+  }
+
+  @Test
+  void sustainedOverloadShortensTheWaitUntilTheQueueIsEmpty() {
+    long nowNanos = runTicks(0, 2_000, 5);
+    assertThat(nowNanos - sent.get(sent.size() - 1).startNanos)
+        .isLessThanOrEqualTo(SHORT_WAIT_NANOS);
+
+    nowNanos = runTicks(nowNanos, 100, 20);
+    shed.clear();
+    runTicks(nowNanos, (int) (MAX_WAIT_NANOS / NodeHealth.TICK_NANOS) - 1, 0);
     assertThat(shed).isEmpty();
-
-    roomCount = 2;
-    backlog.runTick(MAX_WAIT_NANOS);
-    assertThat(shed).containsExactly(expired, old);
-    assertThat(sent).containsExactlyInAnyOrder(young, oldOfOtherGroup);
-
-    submitOperation(flooded, MAX_WAIT_NANOS);
-    backlog.runTick(2 * MAX_WAIT_NANOS - 1);
-    assertThat(shed).hasSize(2);
   }
 
   @Test

@@ -162,6 +162,27 @@ class ClientDirectTest extends ClientTestBase {
     }
   }
 
+  /** The pause exceeds {@link ReplicaState#MAX_LAG_NANOS}, and is shorter than a second. */
+  @Test
+  void asksNoCoordinatorWhileAllNodesPause() {
+    cluster.nodes.get(3).kill();
+    waitForTicks(2);
+    long initialCount = countCoordinations(CoordinationReason.UNDECIDED);
+    replicas.forEach(node -> node.setFrozen(true));
+    var sentWrite = client.put(key, VALUE, LATE_WRITER);
+    waitForTicks(70);
+    var waitingWrite = client.put(key, VALUE, LATE_WRITER);
+    waitForTicks(5);
+    long coordinatedCount =
+        countCoordinations(CoordinationReason.UNDECIDED)
+            + countCoordinations(CoordinationReason.STALLED);
+    replicas.forEach(node -> node.setFrozen(false));
+
+    assertThat(coordinatedCount).isEqualTo(initialCount);
+    sentWrite.join();
+    waitingWrite.join();
+  }
+
   @Test
   void repeatsAWriteThatOverloadedReplicasRefuseWithoutACoordinator() {
     replicas.forEach(node -> node.directReply = "-OVERLOADED short of CPU\r\n");
@@ -460,7 +481,7 @@ class ClientDirectTest extends ClientTestBase {
     var result =
         client.put(key, VALUE, isRefusedDirectly ? LATE_WRITER : LATE_WRITER.withContext("seen"));
     waitUntil(() -> countCoordinatedLateWrites() >= (isRefusedDirectly ? 1 : 2));
-    gate.complete(null);
+    cluster.runOnEventLoop(() -> gate.complete(null));
 
     assertFailure(result, ConflictException.class, ErrorCode.SUPERSEDED);
   }

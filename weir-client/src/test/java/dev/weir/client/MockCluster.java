@@ -40,6 +40,11 @@ final class MockCluster implements AutoCloseable {
         .eventLoopThreadCount(2);
   }
 
+  /** The nodes read no request while {@code task} runs, if they have one thread. */
+  void runOnEventLoop(Runnable task) {
+    eventLoops.submit(task).syncUninterruptibly();
+  }
+
   /** Returns once the nodes have read their sockets and sent the replies. */
   void waitForPass() {
     // A timer that is set in one pass runs only after the sockets have been polled again.
