@@ -72,7 +72,7 @@ final class FaultInjector {
     simulator = cluster.getSimulator();
     random = simulator.getRandom().split();
     undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
-    lossReports = new LossReports(cluster);
+    lossReports = new LossReports(cluster, dataLosses);
     operator = new Operator(cluster, faults.counters(), lossReports);
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);

@@ -10,15 +10,17 @@ import java.util.List;
 /** Checks the nodes' reports of lost data against the injected faults. */
 final class LossReports {
   private final SimulatedCluster cluster;
+  private final DataLossLog dataLosses;
   private long lastWarningNanos = -1;
 
-  LossReports(SimulatedCluster cluster) {
+  LossReports(SimulatedCluster cluster, DataLossLog dataLosses) {
+    this.dataLosses = dataLosses;
     this.cluster = cluster;
   }
 
   /**
    * One node at most loses data at a time, so {@code DATA_LOSS} is always false. A warning of a
-   * possible loss must name a node that has lost its disk or been cloned.
+   * possible loss must name a node that has lost data or been cloned.
    */
   void checkReports() {
     for (SimulatedHost host : cluster.getHosts()) {
@@ -39,7 +41,7 @@ final class LossReports {
     for (SimulatedHost host : cluster.getHostsAndClones()) {
       List<DataLoss> warnings =
           host.isRunning() ? getRecords(host).listPossibleLosses() : List.of();
-      if (!warnings.stream().flatMap(it -> it.nodes().stream()).allMatch(this::hasHadOtherDisk)) {
+      if (!warnings.stream().flatMap(it -> it.nodes().stream()).allMatch(this::hasLostData)) {
         failRun(host, "POSSIBLE_DATA_LOSS", warnings);
       } else if (!warnings.isEmpty()) {
         lastWarningNanos = cluster.getSimulator().getNanos();
@@ -47,10 +49,11 @@ final class LossReports {
     }
   }
 
-  private boolean hasHadOtherDisk(NodeId node) {
+  private boolean hasLostData(NodeId node) {
     return cluster.getHostsAndClones().stream()
         .filter(host -> host.getId().equals(node))
-        .anyMatch(host -> !host.hasOriginalDisk() || !cluster.getHosts().contains(host));
+        .anyMatch(
+            host -> dataLosses.getLastLossNanos(host) >= 0 || !cluster.getHosts().contains(host));
   }
 
   private void failRun(SimulatedHost host, String code, List<DataLoss> losses) {
