@@ -4,6 +4,9 @@ import dev.weir.core.admin.ActivityMonitor;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.LossEpochRaiser;
 import dev.weir.core.admin.MemberPoller;
+import dev.weir.core.clock.ClusterMonotonicClock;
+import dev.weir.core.clock.ClusterWallClock;
+import dev.weir.core.clock.SavedClock;
 import dev.weir.core.cluster.absence.PartitionSizeMeter;
 import dev.weir.core.cluster.dataloss.HolderReporter;
 import dev.weir.core.cluster.dataloss.IntactCopyCheck;
@@ -17,8 +20,14 @@ import dev.weir.core.cluster.time.ExpiryClock;
 import dev.weir.core.cluster.time.FrameStamps;
 import dev.weir.core.cluster.transfer.TransferExecutor;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.context.PendingBlobs;
 import dev.weir.core.migration.Format1Settings;
+import dev.weir.core.migration.Format4Clock;
 import dev.weir.core.migration.cluster.Format1Resync;
+import dev.weir.core.net.Messenger;
+import dev.weir.core.net.Network;
+import dev.weir.core.net.NodeDescriptor;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.replication.Repair;
 import dev.weir.core.replication.catchup.LossRecords;
 import dev.weir.core.replication.hint.DisplacedHandoff;
@@ -41,9 +50,16 @@ import dev.weir.core.request.replica.QuorumEligibilityCheck;
 import dev.weir.core.request.replica.Replica;
 import dev.weir.core.request.replica.SequenceCheckService;
 import dev.weir.core.ring.ClusterView;
+import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.runtime.Settings;
+import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.ChangeLog;
+import dev.weir.core.store.DirectoryEpoch;
+import dev.weir.core.store.Store;
+import dev.weir.core.store.tree.HashTree;
+import dev.weir.core.version.KeyLimits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -147,6 +163,44 @@ public final class Node {
     admin =
         new ClusterAdmin(
             context, topology, operations, health, repair, handoff, fanOut, lastCopies, activity);
+  }
+
+  public static NodeContext createContext(
+      NodeDescriptor self,
+      Settings settings,
+      EventLoop loop,
+      Network network,
+      Store store,
+      BlobStore blobs,
+      DirectoryEpoch lineage,
+      KeyLimits keyLimits) {
+    var messenger = new Messenger(self.id(), loop, network);
+    var rpc = new Rpc(loop, messenger);
+    var clock = new ClusterWallClock(loop);
+    SavedClock saved =
+        Format4Clock.decodeClock(
+            blobs.get(SavedClock.BLOB_NAME), settings.get(ClusterMonotonicClock.COUNT_DOWNTIME));
+    return new NodeContext(
+        self,
+        settings,
+        loop,
+        clock,
+        new ClusterMonotonicClock(
+            loop,
+            settings,
+            clock,
+            blobs,
+            lineage,
+            saved,
+            saved.stampMs() == 0 ? 0 : store.getEndStampMs() - HashTree.BUCKET_WIDTH_MS),
+        network,
+        messenger,
+        rpc,
+        store,
+        blobs,
+        lineage,
+        keyLimits,
+        new PendingBlobs());
   }
 
   public void start() {

@@ -4,7 +4,6 @@ import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterAdmin;
 import dev.weir.core.admin.NodeReport;
 import dev.weir.core.clock.ClusterMonotonicClock;
-import dev.weir.core.context.NodeContext;
 import dev.weir.core.migration.Format1Settings;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.runtime.Settings;
@@ -120,7 +119,7 @@ public final class WeirServer implements AutoCloseable {
         callOnLoop(
             () -> {
               var context =
-                  NodeContext.create(
+                  Node.createContext(
                       self, settings, loop, network, store, blobs, lineage, KeyLimits.DEFAULT);
               var started =
                   new NodeServices(context, credentials, loop, network, diskFaults, worker);

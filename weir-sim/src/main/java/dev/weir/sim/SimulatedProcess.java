@@ -1,5 +1,6 @@
 package dev.weir.sim;
 
+import dev.weir.core.Node;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
@@ -43,7 +44,7 @@ public record SimulatedProcess(
         disk.getEvidence()
             .findLineage(disk.getImage(), store.getRecoveredPosition(), loop.getRandom());
     NodeContext context =
-        NodeContext.create(
+        Node.createContext(
             self,
             settings,
             loop,

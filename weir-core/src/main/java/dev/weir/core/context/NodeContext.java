@@ -2,8 +2,6 @@ package dev.weir.core.context;
 
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.clock.ClusterWallClock;
-import dev.weir.core.clock.SavedClock;
-import dev.weir.core.migration.Format4Clock;
 import dev.weir.core.net.Messenger;
 import dev.weir.core.net.Network;
 import dev.weir.core.net.NodeDescriptor;
@@ -14,7 +12,6 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.BlobStore;
 import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.store.Store;
-import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.core.version.Version;
 
@@ -33,44 +30,6 @@ public record NodeContext(
     DirectoryEpoch lineage,
     KeyLimits keyLimits,
     PendingBlobs pendingBlobs) {
-
-  public static NodeContext create(
-      NodeDescriptor self,
-      Settings settings,
-      EventLoop loop,
-      Network network,
-      Store store,
-      BlobStore blobs,
-      DirectoryEpoch lineage,
-      KeyLimits keyLimits) {
-    var messenger = new Messenger(self.id(), loop, network);
-    var rpc = new Rpc(loop, messenger);
-    var clock = new ClusterWallClock(loop);
-    SavedClock saved =
-        Format4Clock.decodeClock(
-            blobs.get(SavedClock.BLOB_NAME), settings.get(ClusterMonotonicClock.COUNT_DOWNTIME));
-    return new NodeContext(
-        self,
-        settings,
-        loop,
-        clock,
-        new ClusterMonotonicClock(
-            loop,
-            settings,
-            clock,
-            blobs,
-            lineage,
-            saved,
-            saved.stampMs() == 0 ? 0 : store.getEndStampMs() - HashTree.BUCKET_WIDTH_MS),
-        network,
-        messenger,
-        rpc,
-        store,
-        blobs,
-        lineage,
-        keyLimits,
-        new PendingBlobs());
-  }
 
   public NodeId selfId() {
     return self.id();

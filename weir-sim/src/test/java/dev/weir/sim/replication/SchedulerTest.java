@@ -3,7 +3,7 @@ package dev.weir.sim.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.context.NodeContext;
+import dev.weir.core.Node;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.scheduler.QuorumRole;
@@ -447,7 +447,7 @@ class SchedulerTest {
     var self = new NodeDescriptor(new NodeId("n0"), "h0", 7400, "");
     scheduler =
         new Scheduler(
-            NodeContext.create(
+            Node.createContext(
                 self,
                 new Settings(settings),
                 loop,
