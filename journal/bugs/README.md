@@ -425,7 +425,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-71](CL-71.md) | A proxy that is paused under load sends expired writes when it resumes | fixed |
 | [CL-72](CL-72.md) | `weir export` advises an option that it lacks | fixed |
 | [CL-73](CL-73.md) | A Java client that resumes from a long pause fails its new requests for 100 ms | fixed for a pause that the client's clocks show |
-| [CL-74](CL-74.md) | A Java client's reads beyond the disks' capacity time out instead of being refused | open |
+| [CL-74](CL-74.md) | A Java client's reads beyond the disks' capacity time out instead of being refused | fixed |
 | [CL-75](CL-75.md) | A paused proxy runs the writes that waited behind other commands | fixed, with a known issue |
 | [CL-76](CL-76.md) | A coordinator that resumes sends a write after its deadline | fixed |
 | [CL-77](CL-77.md) | A proxy reports `ok` while every node refuses its connections for writes | fixed |
@@ -452,7 +452,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-14](TI-14.md) | Keys with many writers delay catch-up | fixed |
 | [TI-15](TI-15.md) | Repair exceeds its 8 MiB per source with large keys | fixed |
 | [TI-16](TI-16.md) | A slow disk's backlog misses the convergence limit | partly fixed |
-| [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | open |
+| [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | partly fixed |
 | [TI-18](TI-18.md) | Overloaded `KV.LOCALSEQ` requests all time out, so a convergence check misses its limit | fixed |
 | [TI-19](TI-19.md) | Plain RESP clients miss promise 4 in the promise check, which 0.4.0 passes | fixed |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |

@@ -1,6 +1,6 @@
 # TI-17: A Java client that is short of CPU time fails requests late
 
-Status: open
+Status: partly fixed
 
 **Found by.** The independent review of release 0.4.0 (a model), from a lead in [client stalls](../client-stalls.md).
 
@@ -24,8 +24,10 @@ A wall time of 3.9 s is 1.95 s of running time, but the timeout uses wall time, 
 **Later runs.** `benchmarks/run starvation` ran alternately on 0.4.0 and c2f41e67, three times each. Promise 5 failed in 3 of 3 runs against 2 of 3, and nearly all errors came from the starved generator.
 The fault p99 was 26.5, 25.3 and 25.3 ms against 27.5, 27.0 and 27.5.
 
-**Fix.** None, since no cause is known. Staying direct after an overflow [failed earlier](../client-stalls.md#failed-staying-direct-in-a-sustained-overload).
+**Fix.** Overload [no longer selects coordinators](../client-overload.md), so it does not persist.
 
-**Tests.** `starved_client_fails_late.py` is the first row, and passes. With `--benchmark` it runs the original case, as an expected failure. That option needs 32 idle cores, and has not been run.
-Neither covers the overload that persists after an overflow. `ClientDirectTest.writesDirectlyAfterAnOverflow…` does, as an expected failure: its mock coordinators refuse every write, and its replicas have room.
-That test sets the overflow instead of causing it, since the band of loads between the two capacities depends on the host.
+One cause of late results was then found. Only the event loop noticed that it was behind, so while one tick failed a large backlog, callers kept adding operations. A client beside busy processes, offered 200,000 writes/s, took up to 4.4 s.
+Callers now check the loop's progress themselves, and the backlog is limited to 64 MiB. That run was not repeated with the same competition.
+
+**Tests.** `ClientDirectTest.writesDirectlyAfterAnOverflow…` was an expected failure, and passes. `starved_client_fails_late.py` passes, with a slowest result of 1.6 s against 1.97 s before.
+With `--benchmark` it runs the original case, which needs 32 idle cores. It has not been run, so it stays an expected failure.

@@ -30,4 +30,6 @@ The control of 0.2.0 had 97 resends. Of the remaining ones, 5,000 are the 5% and
 The script's first run after the fix failed 47,979 writes, because three nodes got a termination signal, 0.2 s after the shell that had started the run ended. Their logs show a clean shutdown.
 The tester's run of 36 nodes, which had not recovered 75 s after a fault, was not repeated.
 
+**Since 0.5.0,** the suspension of 5 s is gone with its test. [Load selects no coordinator](../client-overload.md), so there are no such fallbacks to limit.
+
 **Cost.** With the budget spent, requests leave a frozen node after up to 500 ms, and a write that gets `UNAVAILABLE` from a node that serves others is not retried.
