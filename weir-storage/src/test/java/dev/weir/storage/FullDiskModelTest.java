@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
+import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -150,7 +151,9 @@ class FullDiskModelTest extends StoreTestBase {
     results.forEach(
         (number, result) -> {
           if (fixture.loop.await(result).equals(ApplyResult.DURABLE)) {
-            model.merge(number, deltas.remove(number), KeyState::merge);
+            KeyState current = model.getOrDefault(number, KeyState.EMPTY);
+            model.put(
+                number, WriteRule.decideWrite(current, deltas.remove(number), origin, 0).state());
           }
         });
     return deltas.isEmpty();

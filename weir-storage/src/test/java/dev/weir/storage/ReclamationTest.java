@@ -540,7 +540,7 @@ class ReclamationTest extends StoreTestBase {
       slice.values().forEach(value -> scannedKeys.add(value.owner().key()));
       while (fixture.loop.get(
           () -> fixture.store.resources.segments.copyLiveFrames(segmentId) != null)) {
-        long minute = 2 + fixture.listSegments(".log").size();
+        long minute = 2L + fixture.listSegments(".log").size();
         fixture.writeKeysInBursts(
             1000, 2000, 100, number -> createPutAt(minute, Version.NEVER_EXPIRES));
       }

@@ -119,7 +119,7 @@ class BulkWritesTest extends StoreTestBase {
   }
 
   @Test
-  void laterBoundOfARetryKeepsItsStampAcrossAPowerLoss() throws IOException {
+  void laterLifetimeOfARetrySurvivesAPowerLoss() throws IOException {
     fixture.writeKeys(0, 200, number -> createDatedPut(100, NOW_MS - HOUR_MS / 2));
     List<KeyEntry> page =
         IntStream.range(0, 200)
@@ -134,8 +134,7 @@ class BulkWritesTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
 
     StoreFixture.verifyValues(stored);
-    assertThat(stored.versions().stream().map(Version::timestampMs))
-        .containsExactlyInAnyOrder(NOW_MS - HOUR_MS / 2, NOW_MS);
+    assertThat(stored).isEqualTo(createDatedPut(100, NOW_MS));
     assertThat(fixture.read(0, getKey(7))).isEqualTo(stored);
   }
 
