@@ -317,6 +317,20 @@ class StandbyTest {
   }
 
   @Test
+  void restoreSavesARestartThatAnEarlierSequenceOfTheBackupReplaces(@TempDir Path directory) {
+    primary.putValue("restarted", "earlier", "vehicle", 100);
+    writeBackup(directory, null);
+    Polling.sleep(Duration.ofMillis(3 * Version.MAX_CLOCK_SKEW_MS));
+    standby.putValue("restarted", "restart", "vehicle", 1);
+
+    Path saved = restoreBackup(directory, standby, directory);
+    assertEqualKey("restarted", 1);
+    restoreBackup(saved, standby, directory);
+
+    assertThat(standby.readSiblings("restarted")).map(it -> new String(it.value(), UTF_8)).containsExactly("restart", "earlier");
+  }
+
+  @Test
   void restoreAndLinkSaveValuesThatThePrimaryLostUndetected(@TempDir Path directory)
       throws IOException, InterruptedException {
     Path link = directory.resolve("link");
