@@ -1,6 +1,6 @@
 # BK-29: A restore drops a sequence that restarted in another cluster
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **In 0.4.0.** [Origins](../origins.md) replace the rules below. Both expected failures pass, and `OriginModelTest` has the restarting writer.
 

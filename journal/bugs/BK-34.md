@@ -1,6 +1,6 @@
 # BK-34: A writer that restarted in a standby is refused after the failback
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The independent tester of [origins](../origins.md) (a model), in one run on real processes.
 

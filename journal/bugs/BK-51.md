@@ -1,6 +1,6 @@
 # BK-51: A restore of one key hides values that are not in its backup
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed by [the plain merge](../restore-as-merge.md)
 
 **Found by.** The independent operator-tools tester (a model), on real processes.
 

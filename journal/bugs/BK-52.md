@@ -1,6 +1,6 @@
 # BK-52: A link makes downtime count for the target's own values
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The independent operator-tools tester (a model), on real processes.
 

@@ -1,6 +1,6 @@
 # BK-57: A copy's stamp does not always say what a marker has replaced
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: the revivals are fixed by [the plain merge](../restore-as-merge.md); the lost restarts are now part of its contract, not fixed
 
 **Found by.** The fixer of [BK-40](BK-40.md) (a model), by reading that fix.
 

@@ -1,6 +1,6 @@
 # BK-58: Three more comparisons of different clocks hide a writer's restart
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: not fixed; [the plain merge](../restore-as-merge.md) replaced its rules, and its cases are now [BK-86](BK-86.md)
 
 **Found by.** The developer of [BK-53](BK-53.md) and [BK-54](BK-54.md) (a model), by reading. Unit tests showed the cases. None was run on real processes.
 

@@ -1,6 +1,6 @@
 # BK-63: A standby drops a continued restart when its predecessor is collected
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The fixer of [BK-57](BK-57.md) (a model), by reading, and then in a unit test.
 

@@ -1,6 +1,6 @@
 # BK-70: With `ttl.count_downtime=false`, an import outlives its expiry time by an outage
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The independent operator-tools tester (a model), on real processes. Release 0.4.0 has it too.
 

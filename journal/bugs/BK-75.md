@@ -1,6 +1,6 @@
 # BK-75: A rollback by the length of an earlier clock step loses a restart
 
-Status: fixed
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The independent tester of the backup fixes (a model), on real processes. Release 0.4.0 has it too.
 

@@ -1,6 +1,6 @@
 # BK-76: After one node's fast clock, a restore removes a restart that followed a rollback
 
-Status: open, as a case of [BK-57](BK-57.md)
+Status: the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed
 
 **Found by.** The independent tester of the backup fixes (a model), on real processes.
 

@@ -1,6 +1,6 @@
 # BK-77: A backup that is resumed after a rollback of all disks keeps replaced and deleted values
 
-Status: fixed, except for backups that the command of 0.4.0 or earlier wrote
+Status: fixed by [the plain merge](../restore-as-merge.md)
 
 **Found by.** The independent tester of backups and links (a model), on real processes. It is the remainder of [BK-74](BK-74.md). Release 0.4.0 and the control pass.
 

@@ -1,6 +1,6 @@
 # BK-78: After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed by [the plain merge](../restore-as-merge.md)
 
 **Found by.** The independent tester of backups and links (a model), on real processes. Release 0.4.0 has it too, and the control passes.
 

@@ -1,6 +1,6 @@
 # BK-80: A sibling from before an outage dated a marker of a resumed backup
 
-Status: fixed, except for backups that the command of 0.4.0 or earlier wrote
+Status: fixed by [the plain merge](../restore-as-merge.md)
 
 **Found by** an independent tester (a model), by reading the fix of [BK-74](BK-74.md). A unit test confirmed it. It was not run on real processes.
 

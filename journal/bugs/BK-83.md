@@ -1,6 +1,6 @@
 # BK-83: A backup that continues during a forward step of the clocks revives replaced values
 
-Status: open
+Status: fixed by [the plain merge](../restore-as-merge.md)
 
 **Found by** the independent tester of the backup fixes (a model), on real processes.
 

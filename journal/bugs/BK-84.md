@@ -1,6 +1,6 @@
 # BK-84: A standby keeps a deleted value after a long rollback of all disks
 
-Status: open
+Status: fixed by [the plain merge](../restore-as-merge.md), unless the stamp clock returns with the disks
 
 **Found by** the independent tester of the version fixes (a model), on real processes. Release 0.4.0 has it too.
 

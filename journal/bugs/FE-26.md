@@ -36,3 +36,13 @@ One synthetic value does not stand for those that were delivered, and a page can
 A fix without expiries would have to list each key with a TTL again, which no change log does.
 
 `resumesAfterAnOutageWithDefaultSettings` and `keepsACursorAndItsExpiryTimeAcrossATemporaryClockStep` keep these cases for another attempt.
+
+## Options with one cluster clock, rejected by reasoning
+
+An entry's time is a prediction, and no key changes when it becomes wrong. With default settings and correct wall clocks, it now differs from reads only for an unconfirmed value whose replicas are down. The consumer then drops it after exactly its TTL, and reads show it longer.
+
+| Option | Why not |
+|---|---|
+| An entry for each expiry | It is the only exact fix. It doubles the feed of a history workload, and needs work for each key where whole files are now dropped. |
+| The expiry and each page's time on the stamp clock | It adds fields to RESP, HTTP, Java and the command, helps no existing consumer, and is still early for unconfirmed values and after a jump. |
+| The cursor scans all keys again when the clocks' offset has moved | A step of a few seconds would delay every consumer by a full scan, and give a consumer of `NOW` all old keys. |

@@ -1,6 +1,6 @@
 # FE-31: A resumed `weir scan` appends its first entry to a partial line of its output file
 
-Status: fixed
+Status: fixed for files; open for a reused pipe
 
 **Found by** the independent clients tester (a model), by reading.
 
@@ -13,3 +13,6 @@ Status: fixed
 **Test.** `ExamplesIT.scanEndsAPartialLineOfItsOutputFile` failed without the fix.
 
 **Cost.** None.
+
+**What remains.** `weir scan`, and `weir changes` without `--cursor-file`, join their first entry to a partial line in a reused pipe. After `SIGKILL` no state tells the next run of it.
+A leading line feed or a repeated first line would change the output of every run, and whole lines of `PIPE_BUF` bytes would not cover longer ones. `ExamplesIT.firstEntryIsWholeAfterAPartialLineInAReusedPipe` is expected to fail.

@@ -176,12 +176,12 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-26](BK-26.md) | A restore revives the lower sequence of a writer that moved between clusters | fixed, with a documented limit |
 | [BK-27](BK-27.md) | The upgrade from 0.1.0 forgets deletes that 0.1.0 had not collected | fixed, with a documented limit |
 | [BK-28](BK-28.md) | A restore fails on an expired version whose marker a higher sequence outlasts | fixed |
-| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | fixed |
+| [BK-29](BK-29.md) | A restore drops a sequence that restarted in another cluster | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
 | [BK-30](BK-30.md) | `repair verify` fails after the upgrade from 0.1.0 | fixed |
 | [BK-31](BK-31.md) | The upgrade from 0.1.0 leaves a delete entry on some replicas only | fixed |
 | [BK-32](BK-32.md) | The upgrade from 0.1.0 keeps an expiring key that had a recent delete | documented limit |
 | [BK-33](BK-33.md) | Prolonged derived dots of a reused sequence drop a later restart | fixed |
-| [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | fixed |
+| [BK-34](BK-34.md) | A writer that restarted in a standby is refused after the failback | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
 | [BK-35](BK-35.md) | A backup keeps deletes that a crash undoes | fixed |
 | [BK-36](BK-36.md) | After a rollback of all disks, increments and links skip new writes | fixed |
 | [BK-37](BK-37.md) | A restore during the upgrade from 0.3.0 deletes values | fixed |
@@ -198,41 +198,43 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-48](BK-48.md) | `weir backup` fails where the temporary directory is `noexec` | fixed |
 | [BK-49](BK-49.md) | After a clock lag, a backup never passes a large key | fixed |
 | [BK-50](BK-50.md) | `replication wait` succeeds after its host's clock steps back | fixed |
-| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed, with a known issue |
-| [BK-52](BK-52.md) | A link makes downtime count for the target's own values | fixed |
+| [BK-51](BK-51.md) | A restore of one key hides values that are not in its backup | fixed by [the plain merge](../restore-as-merge.md) |
+| [BK-52](BK-52.md) | A link makes downtime count for the target's own values | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
 | [BK-53](BK-53.md) | After a failover, a delete with a fresh context removes nothing | fixed |
 | [BK-54](BK-54.md) | In a standby with slow clocks, an old backup revives replaced values | fixed |
 | [BK-55](BK-55.md) | A link sends the source's operator password to the standby | fixed |
 | [BK-56](BK-56.md) | The earlier release refuses the backup that precedes an upgrade | fixed |
-| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | fixed, with a known issue |
-| [BK-58](BK-58.md) | Three more comparisons of different clocks hide a writer's restart | fixed, with a known issue |
+| [BK-57](BK-57.md) | A copy's stamp does not always say what a marker has replaced | the revivals are fixed by [the plain merge](../restore-as-merge.md); the lost restarts are now part of its contract, not fixed |
+| [BK-58](BK-58.md) | Three more comparisons of different clocks hide a writer's restart | not fixed; [the plain merge](../restore-as-merge.md) replaced its rules, and its cases are now [BK-86](BK-86.md) |
 | [BK-59](BK-59.md) | No backup is possible beside one full and one dead replica | fixed |
 | [BK-60](BK-60.md) | With one node down under load, a backup times out on hints | fixed |
 | [BK-61](BK-61.md) | One node with broken peer links fails a backup | fixed |
 | [BK-62](BK-62.md) | After a restore, a range read with a small limit returns many empty pages | fixed |
-| [BK-63](BK-63.md) | A standby drops a continued restart when its predecessor is collected | fixed |
+| [BK-63](BK-63.md) | A standby drops a continued restart when its predecessor is collected | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
 | [BK-64](BK-64.md) | After a rollback, two opposite links add metadata without end | fixed |
 | [BK-65](BK-65.md) | One node's refusal ends a backup or a restore | fixed |
 | [BK-66](BK-66.md) | A backup omits `HINTED` writes after one disk replacement | fixed |
 | [BK-67](BK-67.md) | An increment does not yield to clients | fixed |
 | [BK-68](BK-68.md) | After a disk replacement, one stopped node fails increments | fixed |
 | [BK-69](BK-69.md) | A link misses a rollback to snapshots from while its probe failed | fixed |
-| [BK-70](BK-70.md) | With `ttl.count_downtime=false`, an import outlives its expiry time by an outage | fixed |
+| [BK-70](BK-70.md) | With `ttl.count_downtime=false`, an import outlives its expiry time by an outage | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
 | [BK-71](BK-71.md) | After a retry in the standby, linked clusters show different timestamps | fixed |
 | [BK-72](BK-72.md) | A backup without cursors advises `--since` | fixed |
 | [BK-73](BK-73.md) | A full backup fails with the message of an expired increment | fixed |
 | [BK-74](BK-74.md) | A backup that was resumed after a reboot keeps replaced and deleted values | fixed |
-| [BK-75](BK-75.md) | A rollback by the length of an earlier clock step loses a restart | fixed |
-| [BK-76](BK-76.md) | After one node's fast clock, a restore removes a restart that followed a rollback | open, as a case of [BK-57](BK-57.md) |
-| [BK-77](BK-77.md) | A backup that is resumed after a rollback of all disks keeps replaced and deleted values | fixed, except for backups that the command of 0.4.0 or earlier wrote |
-| [BK-78](BK-78.md) | After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns | fixed, with a known issue |
+| [BK-75](BK-75.md) | A rollback by the length of an earlier clock step loses a restart | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
+| [BK-76](BK-76.md) | After one node's fast clock, a restore removes a restart that followed a rollback | the case is now part of the contract of [the plain merge](../restore-as-merge.md), not fixed |
+| [BK-77](BK-77.md) | A backup that is resumed after a rollback of all disks keeps replaced and deleted values | fixed by [the plain merge](../restore-as-merge.md) |
+| [BK-78](BK-78.md) | After a loss, a sequence with a short TTL erases a restored marker, and the replaced value returns | fixed by [the plain merge](../restore-as-merge.md) |
 | [BK-79](BK-79.md) | After a retry across a rollback, linked clusters keep different expiry times | fixed |
-| [BK-80](BK-80.md) | A sibling from before an outage dated a marker of a resumed backup | fixed, except for backups that the command of 0.4.0 or earlier wrote |
+| [BK-80](BK-80.md) | A sibling from before an outage dated a marker of a resumed backup | fixed by [the plain merge](../restore-as-merge.md) |
 | [BK-81](BK-81.md) | A refused increment did not name the cause | fixed |
 | [BK-82](BK-82.md) | A backup of format 2 that outlasted the upgrade exited with 0 | fixed |
-| [BK-83](BK-83.md) | A backup that continues during a forward step of the clocks revives replaced values | open |
-| [BK-84](BK-84.md) | A standby keeps a deleted value after a long rollback of all disks | open |
+| [BK-83](BK-83.md) | A backup that continues during a forward step of the clocks revives replaced values | fixed by [the plain merge](../restore-as-merge.md) |
+| [BK-84](BK-84.md) | A standby keeps a deleted value after a long rollback of all disks | fixed by [the plain merge](../restore-as-merge.md), unless the stamp clock returns with the disks |
 | [BK-85](BK-85.md) | A standby lacks an equal restart after a long rollback of its primary | fixed |
+| [BK-86](BK-86.md) | Two clusters whose stamp clocks differ disagree on the periods of a writer that moves between them | open |
+| [BK-87](BK-87.md) | After a jump of the stamp clock, a deleted value returns | fixed |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |
@@ -263,7 +265,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-28](FE-28.md) | A cursor expires after an undetected rollback of one replica and the later loss of another | open |
 | [FE-29](FE-29.md) | A consumer kept a lost write if the node with its only copy had ceased to be a replica | fixed |
 | [FE-30](FE-30.md) | A restarted `weir changes` appends an entry to a partial line in its pipe | fixed |
-| [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed |
+| [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed for files; open for a reused pipe |
 | [FE-32](FE-32.md) | The geofence example raises a false `left` when the newest sibling expires | fixed |
 | [FE-33](FE-33.md) | A cursor expires when a former replica becomes absent, although no write is lost | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |

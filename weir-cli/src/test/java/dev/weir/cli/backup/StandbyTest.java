@@ -327,7 +327,9 @@ class StandbyTest {
     assertEqualKey("restarted", 1);
     restoreBackup(saved, standby, directory);
 
-    assertThat(standby.readSiblings("restarted")).map(it -> new String(it.value(), UTF_8)).containsExactly("restart", "earlier");
+    assertThat(standby.readSiblings("restarted"))
+        .map(it -> new String(it.value(), UTF_8))
+        .containsExactly("restart", "earlier");
   }
 
   @Test

@@ -181,6 +181,7 @@ public record BackupPage(List<KeyEntry> entries, @Nullable Key lastKey) {
       checkLength("value", version.valueLength(), Limits.MAX_VALUE_BYTES);
       checkLength("writer", version.dot().actor().id().length, Limits.MAX_WRITER_BYTES);
       checkTime("timestampMs", version.timestampMs());
+      checkTime("writeStampMs", version.getWriteStampMs());
       checkTime("horizonMs", version.horizonMs());
       checkTime("writtenAtMs", version.writtenAtMs());
       if (version.expiresAtMs() != Version.NEVER_EXPIRES) {

@@ -10,7 +10,7 @@ public final class LargeKeyException extends OperationException {
 
   LargeKeyException(Key key) {
     super(
-        "the next key is too large for one page; `weir backup` of release 0.3.0 or later reads it in parts: key="
+        "the next key is too large for one page, and must be read in parts: key="
             + HexFormat.of().formatHex(key.getBytes()));
   }
 

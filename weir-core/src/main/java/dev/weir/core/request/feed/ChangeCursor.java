@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param skippedMs the time that the stamp clock had skipped when the cursor was issued
  * @param lossStampMs the latest data loss that preceded the first cursor, or 0
  * @param components by {@link #hashNode}
- * @param witnesses by {@link #hashNode}; empty before protocol 7
+ * @param witnesses by {@link #hashNode}; empty in a cursor of release 0.4.0
  * @param scan the position of the scan that precedes the changes of {@code START}, or null
  * @param hasBacklog whether the next page can have entries at once
  * @param isCaughtUp as {@link CursorFlags#isCaughtUp}

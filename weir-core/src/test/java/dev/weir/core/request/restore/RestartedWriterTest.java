@@ -114,8 +114,8 @@ class RestartedWriterTest {
   @Test
   void oppositeLinksForgetAnEndedSequenceOfABusyKey() {
     primary.writeSequence(1, TTL_MS);
- wallMs += TTL_MS / 2;
- var other = new Actor(true, new byte[] {'x'});
+    wallMs += TTL_MS / 2;
+    var other = new Actor(true, new byte[] {'x'});
     for (long sequence = 1; sequence < 100; sequence++) {
       wallMs += WRITE_INTERVAL_MS;
       Version version = Version.ofValue(new Dot(other, sequence, 0), wallMs, NO_TTL, new byte[1]);
