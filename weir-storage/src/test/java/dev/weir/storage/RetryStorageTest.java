@@ -60,7 +60,7 @@ class RetryStorageTest extends RunTestBase {
     KeyState higher =
         createPut(new Dot(dot.actor(), dot.sequence() + 1, 0), earlierMs, earlierMs + 1_000, 10);
     applyDelta(key, createPut(dot, earlierMs, expiresAtMs, 500).merge(higher), Origin.REPAIR);
-    long fileCount = countSegmentFiles();
+    int fileCount = countSegmentFiles();
 
     fixture.advanceExpiryTime(FIRST_MS + DAY_MS);
     fixture.writeCheckpoint();
@@ -100,7 +100,7 @@ class RetryStorageTest extends RunTestBase {
     verifyAcrossPowerLoss();
   }
 
-  private long countSegmentFiles() throws IOException {
+  private int countSegmentFiles() throws IOException {
     return fixture.listSegments(".log").size()
         + fixture.listSegments(".values").size()
         + fixture.listSegments(".runs").size();
