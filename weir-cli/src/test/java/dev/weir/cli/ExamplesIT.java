@@ -281,8 +281,9 @@ class ExamplesIT {
   void pythonClientRefreshesItsSlotTableWithoutAnError() {
     String program =
         """
-        import connection
+        import connection, os
         from unittest import mock
+        os.chdir("../..")  # The path of the trust file is relative.
         with connection.open_client("%s") as client:
             manager = client.nodes_manager
             manager.initialize = mock.Mock(wraps=manager.initialize)
@@ -290,7 +291,7 @@ class ExamplesIT {
                 client.refresh_time -= elapsed_seconds
                 client.execute_command("KV.GET", "absent")
                 print(manager.initialize.call_count)
-            print(len(client.execute_command("PING", target_nodes=client.ALL_NODES) and client.get_nodes()))
+            print(len(client.execute_command("KV.LOCAL", "absent", target_nodes=client.ALL_NODES)))
         """
             .formatted(address);
 

@@ -74,10 +74,12 @@ final class DirectRouter {
     backlog.submitOperation(router.getGroup(operation.slot), operation, nowNanos);
   }
 
-  /** Replaces an attempt that overloaded nodes have refused, if the budget allows it. */
+  /**
+   * Replaces an attempt that overloaded nodes have refused, if it was not the last. The windows
+   * pace it.
+   */
   boolean tryRetry(ClientOperation<?> operation) {
-    if (operation.directAttemptCount >= MAX_ATTEMPT_COUNT
-        || !dispatcher.hedgedResends.tryReserveAttempt(operation)) {
+    if (operation.directAttemptCount >= MAX_ATTEMPT_COUNT) {
       return false;
     }
     dispatcher.counters.retries.increment();
