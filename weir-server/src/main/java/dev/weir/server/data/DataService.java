@@ -61,6 +61,11 @@ public final class DataService implements DataBackend {
     loop.getBatchingPolicy().recordRequest(receivedNanos, !isIdle());
   }
 
+  /** Counts the records of an admitted request beyond its first. */
+  public void recordFurtherOperations(int count) {
+    loop.getBatchingPolicy().recordFurtherOperations(count);
+  }
+
   public void checkNotDraining() {
     if (isDraining) {
       throw new RequestException(

@@ -23,7 +23,7 @@ public final class BatchingPolicy {
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MIN_BATCH_SIZE = 3;
 
-  /** Larger batches save little more, so the interval shrinks at high rates. */
+  /** More requests per pass save little more, so the interval shrinks at high rates. */
   private static final int MAX_BATCH_SIZE = 32;
 
   /** Two standard deviations of the ratio of two windows' counts at 3,333 Poisson arrivals/s. */
@@ -35,9 +35,13 @@ public final class BatchingPolicy {
   private long windowStartNanos;
   private long lastRequestNanos;
   private int requestCount;
+
+/** Counts each record of a frame, which is one request. */
+private int operationCount;
+
   private boolean hasConcurrentRequests;
 
-  /** The requests per nanosecond of the last window if it was unbatched; otherwise 0. */
+  /** The operations per nanosecond of the last window if it was unbatched; otherwise 0. */
   private double unbatchedRate;
 
   BatchingPolicy(long maxIntervalNanos, long nowNanos) {
@@ -48,23 +52,31 @@ public final class BatchingPolicy {
   /** Counts a client request. {@code isConcurrent}: another one is in flight on this node. */
   public void recordRequest(long nowNanos, boolean isConcurrent) {
     requestCount++;
+operationCount++;
     lastRequestNanos = nowNanos;
     hasConcurrentRequests |= isConcurrent;
+  }
+
+  /** Counts the records of a request beyond its first. */
+  public void recordFurtherOperations(int count) {
+    operationCount += count;
   }
 
   long getIntervalNanos(long nowNanos, long wallClockMillis) {
     if (wallClockMillis / WINDOW_MS != windowIndex) {
       windowIndex = wallClockMillis / WINDOW_MS;
-      startWindow(requestCount / (double) Math.max(1, nowNanos - windowStartNanos));
+      double windowNanos = (double) Math.max(1, nowNanos - windowStartNanos);
+startWindow(operationCount / windowNanos, requestCount / windowNanos);
       windowStartNanos = nowNanos;
       requestCount = 0;
+operationCount = 0;
       hasConcurrentRequests = false;
     }
     return nowNanos - lastRequestNanos > IDLE_NANOS ? 0 : intervalNanos;
   }
 
-  /** {@code rate} is the requests per nanosecond of the window that has ended. */
-  private void startWindow(double rate) {
+  /** The rates are the operations and requests per nanosecond of the window that has ended. */
+private void startWindow(double rate, double requestRate) {
     boolean shouldBatch = hasConcurrentRequests && rate * maxIntervalNanos >= MIN_BATCH_SIZE;
     if (intervalNanos == 0) {
       shouldBatch &= windowIndex % TRIAL_PERIOD_WINDOWS == 0;
@@ -74,6 +86,6 @@ public final class BatchingPolicy {
           rate >= MIN_RATE_RATIO * unbatchedRate && (windowIndex + 1) % RETRIAL_PERIOD_WINDOWS != 0;
       unbatchedRate = 0;
     }
-    intervalNanos = shouldBatch ? Math.min(maxIntervalNanos, (long) (MAX_BATCH_SIZE / rate)) : 0;
+    intervalNanos = shouldBatch ? Math.min(maxIntervalNanos, (long) (MAX_BATCH_SIZE / requestRate)) : 0;
   }
 }

@@ -86,10 +86,8 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
           record.recipients());
     }
     long receivedNanos = call.receipt.receivedNanos();
-    for (int index = 1; index < records.length; index++) {
-      service.admitRequest(receivedNanos); // The batching policy counts records.
-    }
-    service
+    service.recordFurtherOperations(records.length - 1);
+service
         .getDirect()
         .writeBatch(
             batch,

@@ -70,4 +70,16 @@ class BatchingPolicyTest {
     assertThat(getIntervalNanos(nowNanos)).isBetween(300_000L, 350_000L);
     assertThat(getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
   }
+
+
+  @Test
+  void keepsTheIntervalForFewFramesOfManyRecords() {
+    runLoad(
+        true,
+        unused -> {
+          policy.recordFurtherOperations(99);
+          return MILLISECOND;
+        });
+    assertThat(getIntervalNanos(nowNanos)).isEqualTo(MAX_INTERVAL_NANOS);
+  }
 }
