@@ -36,8 +36,8 @@ public final class BatchingPolicy {
   private long lastRequestNanos;
   private int requestCount;
 
-/** Counts each record of a frame, which is one request. */
-private int operationCount;
+  /** Counts each record of a frame, which is one request. */
+  private int operationCount;
 
   private boolean hasConcurrentRequests;
 
@@ -52,7 +52,7 @@ private int operationCount;
   /** Counts a client request. {@code isConcurrent}: another one is in flight on this node. */
   public void recordRequest(long nowNanos, boolean isConcurrent) {
     requestCount++;
-operationCount++;
+    operationCount++;
     lastRequestNanos = nowNanos;
     hasConcurrentRequests |= isConcurrent;
   }
@@ -66,17 +66,17 @@ operationCount++;
     if (wallClockMillis / WINDOW_MS != windowIndex) {
       windowIndex = wallClockMillis / WINDOW_MS;
       double windowNanos = (double) Math.max(1, nowNanos - windowStartNanos);
-startWindow(operationCount / windowNanos, requestCount / windowNanos);
+      startWindow(operationCount / windowNanos, requestCount / windowNanos);
       windowStartNanos = nowNanos;
       requestCount = 0;
-operationCount = 0;
+      operationCount = 0;
       hasConcurrentRequests = false;
     }
     return nowNanos - lastRequestNanos > IDLE_NANOS ? 0 : intervalNanos;
   }
 
   /** The rates are the operations and requests per nanosecond of the window that has ended. */
-private void startWindow(double rate, double requestRate) {
+  private void startWindow(double rate, double requestRate) {
     boolean shouldBatch = hasConcurrentRequests && rate * maxIntervalNanos >= MIN_BATCH_SIZE;
     if (intervalNanos == 0) {
       shouldBatch &= windowIndex % TRIAL_PERIOD_WINDOWS == 0;
@@ -86,6 +86,7 @@ private void startWindow(double rate, double requestRate) {
           rate >= MIN_RATE_RATIO * unbatchedRate && (windowIndex + 1) % RETRIAL_PERIOD_WINDOWS != 0;
       unbatchedRate = 0;
     }
-    intervalNanos = shouldBatch ? Math.min(maxIntervalNanos, (long) (MAX_BATCH_SIZE / requestRate)) : 0;
+    intervalNanos =
+        shouldBatch ? Math.min(maxIntervalNanos, (long) (MAX_BATCH_SIZE / requestRate)) : 0;
   }
 }

@@ -87,7 +87,7 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
     }
     long receivedNanos = call.receipt.receivedNanos();
     service.recordFurtherOperations(records.length - 1);
-service
+    service
         .getDirect()
         .writeBatch(
             batch,

@@ -71,7 +71,6 @@ class BatchingPolicyTest {
     assertThat(getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
   }
 
-
   @Test
   void keepsTheIntervalForFewFramesOfManyRecords() {
     runLoad(
