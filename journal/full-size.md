@@ -95,3 +95,8 @@ Percent of one core on the median machine. The rest is idle.
 | While healing, with the check | 314, 309, 295 | 389, 356, 356 |
 
 **A healthy write costs what it did in the first version.** On a busy Xeon, the demo's cold client missed 4% of the first 16 s of writes.
+
+## After batches, compression, shedding and pages
+
+Two questions needed separate machines. On 24 servers: does `benchmarks/fleet` work over a real network, and which compiler options suit a 2-core node that starts under load?
+On 120: which promises are still missed, and what do the slow machines now spend their time on?
