@@ -3,13 +3,17 @@ package dev.weir.core.migration;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
 import dev.weir.core.version.ClusterOrigin;
+import dev.weir.core.version.Coverage;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Lifetime;
 import dev.weir.core.version.StateParts;
 import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import dev.weir.core.version.WriterCoverage;
 import dev.weir.core.version.WriterEntry;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -55,6 +59,34 @@ public final class LegacyImports {
                 version.getTtlMs(),
                 /* isUnconfirmed= */ false,
                 delayMs));
+  }
+
+  /**
+   * Returns {@code imported}, changed so that a write which either state has replaced stays
+   * replaced for its whole period. Such a restore limited the cover bounds of its entries, and a
+   * retry in the source can be later than that limit.
+   */
+  public static KeyState extendRemovals(KeyState imported, KeyState current) {
+    return addRemovals(addRemovals(imported, imported, current), current, imported);
+  }
+
+  private static KeyState addRemovals(KeyState delta, KeyState remover, KeyState holder) {
+    KeyState extended = delta;
+    for (Coverage coverage : remover.vector().getCoverages()) {
+      if (coverage instanceof WriterCoverage writer) {
+        for (WriterEntry copy : writer.getEntries()) {
+          WriterEntry entry =
+              remover.hasVersion(copy.dot()) ? null : holder.vector().findEntry(copy.dot());
+          WriterEntry removal = entry == null ? null : entry.extendRemoval(copy);
+          if (removal != null) {
+            extended =
+                extended.merge(
+                    new KeyState(VersionVector.of(WriterCoverage.of(removal)), List.of()));
+          }
+        }
+      }
+    }
+    return extended;
   }
 
   /**

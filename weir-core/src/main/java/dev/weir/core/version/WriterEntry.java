@@ -98,6 +98,19 @@ public record WriterEntry(
             retained);
   }
 
+  /**
+   * Returns this entry as superseded until the bound of {@code copy}, a superseded entry of the
+   * same write. Returns null unless the limited cover bound of {@code copy} ends that removal
+   * early.
+   */
+  public @Nullable WriterEntry extendRemoval(WriterEntry copy) {
+    return copy.hasLimitedCoverBound()
+            && !copy.isPartlyRemoved()
+            && copy.coverBoundMs < coverBoundMs
+        ? withRemoval(copy.boundMs, /* newLifetime= */ null)
+        : null;
+  }
+
   public WriterEntry withExpiryTime(long newExpiresAtMs) {
     return new WriterEntry(
         dot,

@@ -188,7 +188,7 @@ public record RestoreRule(StateImport stateImport, PinnedLosses losses) {
       long heldAtMs = hasOwnStamp ? stateImport.getStartTimeMs() + source.stampOffsetMs() : 0;
       imported = losses.exemptLostVersions(imported, stateImport.clusterId(), heldAtMs);
     }
-    return stateImport.setLocalTimes(imported, current);
+    return stateImport.setLocalTimes(LegacyImports.extendRemovals(imported, current), current);
   }
 
   /** A restore that is interrupted removes no value without its successor. */

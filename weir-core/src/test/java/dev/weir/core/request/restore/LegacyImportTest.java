@@ -16,10 +16,14 @@ import dev.weir.core.version.ReadTime;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
+import dev.weir.core.version.WriterCoverage;
+import dev.weir.core.version.WriterEntry;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores that meet the results of earlier releases' restores. Each encoded state is what release
@@ -186,6 +190,36 @@ class LegacyImportTest {
 
     assertThat(readDots(restoreState(standby, STANDBY_ID, NOW_MS, primary, PRIMARY_ID)))
         .containsExactly(WRITER_DOT);
+  }
+
+  /** The unlimited cover bound is the control. */
+  @ParameterizedTest
+  @ValueSource(longs = {START_MS + 200, Bounds.PERMANENT})
+  void deleteInTheStandbyRemovesLaterRetriesInThePrimary(long coverBoundMs) {
+    KeyState primary = createWrite(WRITER_DOT, START_MS);
+    KeyState retry = createWrite(WRITER_DOT, START_MS + 60_000);
+    Dot copyDot = WRITER_DOT.withOrigin(ClusterOrigin.LOCAL.withClusterId(PRIMARY_ID));
+    var copyEntry =
+        new WriterEntry(
+            copyDot,
+            START_MS,
+            Bounds.PERMANENT,
+            Bounds.PERMANENT,
+            WriterEntry.NO_EXPIRY_TIME,
+            coverBoundMs);
+    KeyState standby =
+        KeyState.ofWrite(
+            Version.ofTombstone(SUCCESSOR_DOT, NOW_MS - 1),
+            VersionVector.of(WriterCoverage.of(copyEntry)));
+
+    assertThat(
+            readDots(restoreState(standby, STANDBY_ID, NOW_MS, primary.merge(retry), PRIMARY_ID)))
+        .isEmpty();
+    assertThat(
+            readDots(restoreState(standby, STANDBY_ID, NOW_MS, primary, PRIMARY_ID).merge(retry)))
+        .isEmpty();
+    KeyState recovered = restoreState(standby, STANDBY_ID, NOW_MS, KeyState.EMPTY, PRIMARY_ID);
+    assertThat(readDots(restoreState(retry, PRIMARY_ID, NOW_MS, recovered, PRIMARY_ID))).isEmpty();
   }
 
   private static KeyState importAsRelease041(KeyState backup, long sourceId, long stampMs) {
