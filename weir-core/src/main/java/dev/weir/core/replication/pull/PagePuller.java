@@ -102,11 +102,11 @@ final class PagePuller {
   private static boolean isWorthReading(
       RunSummary run, Comparison comparison, long sourceKeyCount) {
     List<ScanRange> ranges = comparison.ranges();
-    return !ranges.isEmpty() && ranges.get(0).dimension() == ScanRange.Dimension.KEY_HASH
-        ? comparison.missing().lacksMuchOf(run) || countKeys(ranges) > sourceKeyCount / 4
-        : ranges.stream()
-            .anyMatch(
-                range -> range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
+    if (!ranges.isEmpty() && ranges.get(0).dimension() == ScanRange.Dimension.KEY_HASH) {
+      return comparison.missing().lacksMuchOf(run) || countKeys(ranges) > sourceKeyCount / 4;
+    }
+    return ranges.stream()
+        .anyMatch(range -> range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
   }
 
   /** A low disk takes only the values that it lacks. */
