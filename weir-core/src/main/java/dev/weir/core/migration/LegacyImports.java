@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an import must know about the restores of releases up to 0.4.1. They put another cluster's
@@ -59,6 +60,33 @@ public final class LegacyImports {
                 version.getTtlMs(),
                 /* isUnconfirmed= */ false,
                 delayMs));
+  }
+
+  /**
+   * Returns {@code version} with the write stamp that a clock which is {@code uncountedMs} behind
+   * wall time would have given it. Reads would otherwise show it for that long after its expiry.
+   *
+   * @param held this cluster's copy. If it is the same attempt its stamp stays, so that a repeated
+   *     restore changes nothing.
+   */
+  public static Version lowerWriteStamp(Version version, @Nullable Version held, long uncountedMs) {
+    long excessMs = uncountedMs - Math.max(0, version.writtenAtMs() - version.getWriteStampMs());
+    if (version.expiresAtMs() == Version.NEVER_EXPIRES || excessMs <= Version.MAX_CLOCK_SKEW_MS) {
+      return version;
+    }
+    boolean isHeld =
+        held != null
+            && held.writtenAtMs() == version.writtenAtMs()
+            && held.expiresAtMs() == version.expiresAtMs();
+    return version.withLifetime(
+        isHeld
+            ? held.getLifetime()
+            : new Lifetime(
+                version.getWriteStampMs() - excessMs,
+                version.writtenAtMs(),
+                version.getTtlMs(),
+                /* isUnconfirmed= */ false,
+                version.arrivalDelayMs() + excessMs));
   }
 
   /**

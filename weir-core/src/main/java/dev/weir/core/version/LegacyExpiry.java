@@ -103,6 +103,14 @@ public record LegacyExpiry(
     return merged;
   }
 
+  /**
+   * Returns by how much the recorded outages keep the clock of {@code time} behind wall time. A
+   * restore can have raised that clock since, and a fast wall clock alone gives 0.
+   */
+  public long getUncountedMs(WriteTime time) {
+    return Math.max(0, Math.min(time.wallMs() - time.stampMs(), -getOffsetMs(Long.MAX_VALUE)));
+  }
+
   long getMaxLagMs() {
     long maxLagMs = 0;
     for (int i = 0; i < lags.size(); i++) {

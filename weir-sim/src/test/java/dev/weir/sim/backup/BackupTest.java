@@ -28,6 +28,7 @@ import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.LegacyExpiry;
 import dev.weir.core.version.OriginMapper;
 import dev.weir.core.version.PrunedVersionBounds;
 import dev.weir.core.version.Version;
@@ -333,6 +334,59 @@ class BackupTest {
     restoreBackup(target, createBackupWithLead(target, 0), () -> {});
 
     assertClockLeads(target, 0);
+  }
+
+  /** Without a recorded outage the wall clocks may be fast, so they alone hide nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outageOfAnEarlierReleaseProlongsNoRestoredValue(boolean hasRecordedOutage) {
+    var target = new RepairFixture(configureThreeNodes());
+    long outageMs = 3_600_000;
+    var outage = new LegacyExpiry.Downtime(target.getNowMs(), -outageMs);
+    for (SimulatedHost host : target.cluster.getHosts()) {
+      host.setClockSkewMs(outageMs);
+      if (hasRecordedOutage) {
+        SingleKeyScenario.getStamps(host)
+            .adoptLegacyExpiry(
+                new LegacyExpiry(List.of(), List.of(outage), 0, LegacyExpiry.Restores.NONE));
+      }
+    }
+    target.runSeconds(5);
+    long wallMs = target.getNowMs() + outageMs;
+    long backupMs = wallMs - outageMs / 2;
+    backupSource = new BackupSource(7, backupMs, 0);
+    List<KeyEntry> backup =
+        List.of(
+            createExpiringEntry("expired", backupMs, wallMs - 60_000),
+            createExpiringEntry("live", backupMs, wallMs + 60_000));
+
+    restoreBackup(target, backup, () -> {});
+    long arrivalMs = readArrivalStampMs(target, "live");
+    target.runSeconds(50);
+    restoreBackup(target, backup, () -> {});
+
+    int prolongedCount = hasRecordedOutage ? 0 : 1;
+    assertThat(readArrivalStampMs(target, "live")).isEqualTo(arrivalMs);
+    assertThat(target.cluster.readValues(target.first, "expired")).hasSize(prolongedCount);
+    assertThat(target.cluster.readValues(target.first, "live")).hasSize(1);
+    target.runSeconds(12);
+    assertThat(target.cluster.readValues(target.first, "live")).hasSize(prolongedCount);
+  }
+
+  private static KeyEntry createExpiringEntry(String key, long writeMs, long expiresAtMs) {
+    var dot = new Dot(new Actor(true, new byte[] {1}), 1, 0);
+    Version value = Version.ofValue(dot, writeMs, expiresAtMs, new byte[] {1});
+    return new KeyEntry(Key.of(key), KeyState.ofWrite(value, VersionVector.EMPTY));
+  }
+
+  private static long readArrivalStampMs(RepairFixture fixture, String key) {
+    return fixture
+        .cluster
+        .waitForResponse(fixture.cluster.submitRead(fixture.first, key, false))
+        .getResult()
+        .siblings()
+        .get(0)
+        .timestampMs();
   }
 
   /** The jump passes the bounds of the target's own values, but ends none of their periods. */

@@ -60,7 +60,11 @@ record RestoreRequest(
   RestoreRule createRule(NodeContext context, List<LossPeriod> lossPeriods) {
     return new RestoreRule(
         new StateImport(
-            source, clusterId, time, context.settings().get(ClusterMonotonicClock.GRACE)),
+            source,
+            clusterId,
+            time,
+            context.settings().get(ClusterMonotonicClock.GRACE),
+            context.stamps().getLegacyExpiry().getUncountedMs(time)),
         new PinnedLosses(lossPeriods));
   }
 

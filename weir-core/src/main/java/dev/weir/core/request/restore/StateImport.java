@@ -27,8 +27,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no time that decides a join changes. A writer is the same actor in every cluster. A
  * generated actor gets the origin of its cluster, because a floor covers it by time alone. What is
  * new to the replica gets its present arrival stamp and a local bound, for repair and collection.
+ *
+ * @param uncountedMs the outages under earlier releases by which this cluster's stamp clock is
+ *     behind wall time. They are the exception: see {@link LegacyImports#lowerWriteStamp}.
  */
-public record StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
+public record StateImport(
+    BackupSource source, long clusterId, WriteTime time, long graceMs, long uncountedMs) {
+
+  public StateImport(BackupSource source, long clusterId, WriteTime time, long graceMs) {
+    this(source, clusterId, time, graceMs, /* uncountedMs= */ 0);
+  }
 
   /** Returns {@code backup} with the origins by which this cluster names its actors. */
   KeyState assignOrigins(KeyState backup, KeyState current) {
@@ -102,7 +110,9 @@ public record StateImport(BackupSource source, long clusterId, WriteTime time, l
   }
 
   private Version setArrival(Version version, @Nullable Version held) {
-    Version copy = version.hasReachedTtl() ? version.toExpired() : version;
+    Version copy =
+        LegacyImports.lowerWriteStamp(
+            version.hasReachedTtl() ? version.toExpired() : version, held, uncountedMs);
     return held != null
             && held.withArrival(0).getLifetime().compareTo(copy.withArrival(0).getLifetime()) >= 0
         ? copy.withLifetime(held.getLifetime())
