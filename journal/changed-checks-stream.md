@@ -17,3 +17,5 @@
 | `FarBehindTest`, `CatchUpTest`, `PartitionRepairTest`, `ExchangeTest.exchangesLittle…` | They delay or drop message 54 in place of, or beside, 51. `FarBehindTest` delays it by 8 s instead of 5 s. | The backlog moves in that message, and in one round trip. |
 | `RunShippingTest.importsNothingOfADamagedPageOrOnAFailingDisk` | A damaged page fails the import. The case of reversed entries is gone. | The entries are inside the checksummed content. |
 | `RunShippingTest`, other cases | Ported to the new interface, with the same expectations. | |
+| `SourceSlotsTest` | Four long pulls run instead of two. | The constant changed after a measurement. |
+| `TimeScanTest`, `WritePathTest`, `RunShippingTest` | They hold or observe the page threads instead of the background readers. | Repair's listings and lookups moved to those threads. |

@@ -23,7 +23,7 @@ final class TimeScanTest extends StoreTestBase {
     fixture.writeKeys(0, 100, number -> createPutInBucket(1, 0));
     fixture.writeCheckpoint();
     fixture.writeKeys(100, 3100, number -> createPutInBucket(1, 1 + number % 100));
-    var release = blockThreads(fixture.store.resources.backgroundReaders);
+    var release = blockThreads(fixture.store.resources.pageThreads);
     try {
       ScanPage page =
           fixture.loop.call(

@@ -209,7 +209,11 @@ class WritePathTest extends StoreTestBase {
     forceLookups();
     StoreResources resources = fixture.store.resources;
     List<CompletableFuture<Void>> releases =
-        List.of(resources.backgroundReaders, resources.checkpointThread, resources.fileThread)
+        List.of(
+                resources.backgroundReaders,
+                resources.pageThreads,
+                resources.checkpointThread,
+                resources.fileThread)
             .stream()
             .map(WritePathTest::blockThreads)
             .toList();

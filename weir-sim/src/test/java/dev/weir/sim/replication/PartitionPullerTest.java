@@ -208,6 +208,23 @@ class PartitionPullerTest {
     assertThat(getStatus(source).bytesSent()).isZero();
   }
 
+  /** A source that has resumed a memory snapshot repeats its change sequences. */
+  @Test
+  void discardsItsCursorWhenTheSourceConnectsAgain() {
+    fixture.storeKeys("shared", 1_000, source, puller);
+    fixture.storeKeys("other", 1_000, puller);
+    runSync(OPTIONS);
+
+    puller
+        .getNode()
+        .getContext()
+        .messenger()
+        .onPeerIdentified(source.getNode().getContext().self());
+    runSync(OPTIONS);
+
+    assertThat(getStatus(puller).keysScanned()).isEqualTo(2_000);
+  }
+
   @Test
   void listsOnlyTheBucketsThatChangedAfterItsCursor() {
     fixture.storeKeys("shared", 1_000, source, puller);

@@ -68,6 +68,27 @@ public class RunPullTest {
     assertThat(RepairFixture.getStatus(fixture.third).keysScanned()).isLessThan(KEY_COUNT * 3 / 2);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void oneSyncGetsEveryKeyAlthoughRunsAreMergedMeanwhile(long seed) {
+    var fixture = new RepairFixture(configureCluster().seed(seed));
+    fixture.disableExchange();
+    storeHistory(fixture, fixture.first);
+    fixture
+        .cluster
+        .getHosts()
+        .forEach(host -> host.getDisk().enableAnomaly(SimulatedDisk.Anomaly.RUN_FAULT));
+
+    fixture.cluster.callNode(
+        fixture.third,
+        node ->
+            node.getRepair()
+                .getPuller()
+                .syncFrom(0, fixture.first.getId(), PullOptions.of(WorkClass.CATCH_UP)));
+
+    assertThat(fixture.third.getStore().getKeyCount(0)).isEqualTo(KEY_COUNT);
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("weir.seedCount", 12));
   }

@@ -229,7 +229,7 @@ public final class KeyScanner {
             range,
             PageLimit.ofKeyCount(limit),
             run -> skippedRunIds.contains(run.getId()) ? -1 : 0,
-            resources.backgroundReaders)
+            resources.pageThreads)
         .thenApply(
             page ->
                 toScanPage(
@@ -348,7 +348,7 @@ public final class KeyScanner {
       int limit,
       Set<Long> skippedRunIds) {
     return resources
-        .backgroundReaders
+        .pageThreads
         .call(
             () ->
                 storedStates.readRunPageByTime(
@@ -387,7 +387,7 @@ public final class KeyScanner {
       int limit,
       Predicate<KeyState> filter) {
     return resources
-        .backgroundReaders
+        .pageThreads
         .call(
             () -> {
               ListedKeys listed = readListedKeys(partitionIndex, start, buckets, limit);
@@ -401,8 +401,7 @@ public final class KeyScanner {
               boolean isLast = listed.listingCount < limit && buckets.length < MAX_BUCKETS_PER_PAGE;
               List<Key> keys = List.copyOf(listed.positions.keySet());
               return index
-                  .loadStates(
-                      KeyIndex.toPartitionKeys(partitionIndex, keys), resources.backgroundReaders)
+                  .loadStates(KeyIndex.toPartitionKeys(partitionIndex, keys), resources.pageThreads)
                   .thenApply(
                       states -> {
                         var entries = new ArrayList<KeyEntry>();

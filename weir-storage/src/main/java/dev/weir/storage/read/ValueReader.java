@@ -311,7 +311,8 @@ public final class ValueReader {
     return switch (purpose) {
       case CLIENT -> resources.clientReaders;
       case RANGE -> resources.rangeReaders;
-      case REPAIR, SCRUB -> resources.backgroundReaders;
+      case REPAIR -> resources.pageThreads;
+      case SCRUB -> resources.backgroundReaders;
     };
   }
 

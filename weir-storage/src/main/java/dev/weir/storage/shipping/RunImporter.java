@@ -53,7 +53,8 @@ public final class RunImporter {
   /** Each has two write buffers of about 1 MiB. */
   private static final int MAX_OPEN_OUTPUT_COUNT = 12;
 
-  private static final int MAX_BATCH_PAGE_COUNT = 16;
+  private static final long MAX_BATCH_BYTES = 8 << 20;
+  private static final int MAX_BATCH_PAGE_COUNT = 48;
 
   /** Fewer keys cost less in the log than as a run that must be merged. */
   private static final int MIN_ENTRY_COUNT = 64;
@@ -95,6 +96,10 @@ public final class RunImporter {
   private final Map<Long, Output> outputsByWindow = new LinkedHashMap<>();
   private Cancellable idleTimer = () -> {};
   private boolean isRunning;
+
+  /** Whether pages wait for the running batch, which then syncs less often. */
+  private volatile boolean hasBacklog;
+
   private int pollCount;
 
   public RunImporter(
@@ -173,15 +178,19 @@ public final class RunImporter {
 
   private List<Request> takeBatch() {
     var batch = new ArrayList<Request>();
+    long batchBytes = 0;
     do {
+      batchBytes += queue.element().costBytes();
       batch.add(queue.remove());
     } while (batch.size() < MAX_BATCH_PAGE_COUNT
+        && batchBytes < MAX_BATCH_BYTES
         && !queue.isEmpty()
         && checkpointer.hasRoomForImport(queue.element().partitionIndex()));
     return batch;
   }
 
   private void runBatch(List<Request> batch) {
+    hasBacklog = !queue.isEmpty();
     batch.forEach(request -> diskSpace.chargeBytes(request.costBytes()));
     CompletableFuture<Void> committed =
         resources
@@ -226,7 +235,9 @@ public final class RunImporter {
           outputsByWindow.computeIfAbsent(
               request.window(),
               unused ->
-                  new Output(new RunOutput(resources.files, resources.format, resources.runs)));
+                  new Output(
+                      new RunOutput(
+                          resources.files, resources.format, resources.runs, () -> hasBacklog)));
       List<KeyEntry> entries = listEntries(request.page(), request.indexes());
       runs.add(
           new WrittenRun(

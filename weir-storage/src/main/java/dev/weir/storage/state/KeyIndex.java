@@ -305,7 +305,7 @@ public final class KeyIndex {
    * they have moved to runs.
    */
   public CompletableFuture<List<KeyState>> loadMetadata(List<PartitionKey> keys, long minExpiryMs) {
-    return loadStates(keys, resources.backgroundReaders, key -> getKnownMetadata(key, minExpiryMs));
+    return loadStates(keys, resources.pageThreads, key -> getKnownMetadata(key, minExpiryMs));
   }
 
   private @Nullable KeyState getKnownMetadata(PartitionKey key, long minExpiryMs) {

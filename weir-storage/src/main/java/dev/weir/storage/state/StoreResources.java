@@ -110,8 +110,8 @@ public final class StoreResources implements AutoCloseable {
   public final IoExecutor importThread;
 
   /**
-   * They encode and decode the pages of repair. At a low priority, a busy node would never catch
-   * up.
+   * They list, look up, encode and decode the keys of repair. At a low priority, a busy node would
+   * never catch up.
    */
   public final IoExecutor pageThreads;
 

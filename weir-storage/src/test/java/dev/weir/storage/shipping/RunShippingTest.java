@@ -26,6 +26,7 @@ import dev.weir.storage.Writes;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.run.PageWriter;
 import dev.weir.storage.run.ReceivedPage;
+import dev.weir.storage.state.KeyIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -399,7 +400,11 @@ class RunShippingTest extends RunTestBase {
     KeyEntry entry = listEntries(page).get(0);
     CompletableFuture<Void> release = blockThreads(fixture.store.resources.backgroundReaders);
     CompletableFuture<List<KeyState>> lookup =
-        fixture.loop.start(() -> fixture.store.readMetadata(0, List.of(KEY, entry.key())));
+        fixture.loop.start(
+            () ->
+                fixture.store.index.loadStates(
+                    KeyIndex.toPartitionKeys(0, List.of(KEY, entry.key())),
+                    fixture.store.resources.backgroundReaders));
 
     assertThat(importPage(page).remaining()).doesNotContain(entry);
     release.complete(null);

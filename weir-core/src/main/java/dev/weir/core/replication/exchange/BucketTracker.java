@@ -153,6 +153,10 @@ final class BucketTracker {
     boolean waitsForPeer =
         isPeerBehind
             && mismatches.values().stream().noneMatch(it -> it.hasLasted(PEER_BEHIND_ROUND_COUNT));
+    // The surplus of a peer that is behind is mostly versions that this node has replaced.
+    boolean isPeerStale =
+        waitsForPeer
+            && differences.stream().mapToLong(BucketDifference::missingVersionCount).sum() <= 0;
     long resolvedSequence = position.changeSequence();
     Map<Long, Mismatch> nextMismatches = new HashMap<>();
     List<BucketDigest> confirmed = new ArrayList<>();
@@ -169,7 +173,7 @@ final class BucketTracker {
       nextMismatches.put(bucket.startMs(), mismatch);
       if (difference.missingVersionCount() < 0
           ? !waitsForPeer && mismatch.hasLasted(DEFERRED_ROUND_COUNT)
-          : mismatch.hasLasted(CONFIRMATION_ROUND_COUNT)) {
+          : !isPeerStale && mismatch.hasLasted(CONFIRMATION_ROUND_COUNT)) {
         confirmed.add(bucket);
       }
     }

@@ -56,8 +56,8 @@ final class EntryFetcher {
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
-  /** The scheduler runs no more at once. */
-  private static final long MAX_UNSTORED_BYTES = 4 << 20;
+  /** The scheduler of a node that is being filled runs no more at once. */
+  private static final long MAX_UNSTORED_BYTES = 16 << 20;
 
   final RefusedListings refusedListings;
   private final RepairContext context;

@@ -41,6 +41,9 @@ final class PagePuller {
   /** A stream stops asking for values after a page in which fewer keys were missing. */
   private static final int MAX_ENTRIES_PER_MISSING_KEY = 8;
 
+  /** A run from one flush has only hundreds of keys of a partition. */
+  private static final int PARALLEL_RUN_COUNT = 16;
+
   private record Comparison(List<ScanRange> ranges, MissingVersions missing) {}
 
   private final PullSession session;
@@ -86,7 +89,7 @@ final class PagePuller {
                   : Futures.forEachItem(
                           session.context.loop(),
                           runs,
-                          ScanRange.PARALLEL_RANGE_COUNT,
+                          PARALLEL_RUN_COUNT,
                           run -> pullRun(run, first))
                       .thenCompose(pulled -> compare.get());
             })

@@ -36,8 +36,10 @@ public final class PartitionPuller {
   /** Short pulls mostly wait for round trips, which this many overlap at one source. */
   private static final int SLOT_COUNT = 4;
 
-  /** A partition without a quorum has one source, so no other could serve it sooner. */
-  private static final int QUORUM_SLOT_COUNT = 16;
+  /**
+   * A round trip takes tens of milliseconds on a node that is behind. The windows bound the bytes.
+   */
+  private static final int RECOVERY_SLOT_COUNT = 16;
 
   private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
   private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
@@ -272,6 +274,7 @@ public final class PartitionPuller {
   }
 
   private CompletableFuture<PullResult> addGoal(int partitionIndex, PullGoal goal) {
+    boolean isRecovery = goal.options().workClass().isRecovery();
     return repairs
         .computeIfAbsent(
             partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
@@ -280,13 +283,15 @@ public final class PartitionPuller {
             getPuller(goal.options().workClass()).getSource(goal.source()),
             slots.computeIfAbsent(
                 new SlotKey(goal.source(), goal.getPriority()),
-                key -> new SourceSlots(context.loop(), () -> getSlotCount(key.priority()))));
+                key ->
+                    new SourceSlots(
+                        context.loop(), () -> getSlotCount(key.priority(), isRecovery))));
   }
 
   /** A node that has just started lacks CPU time, so its other pulls would delay the quorums. */
-  private int getSlotCount(int priority) {
+  private int getSlotCount(int priority, boolean isRecovery) {
     if (priority == PullGoal.QUORUM_PRIORITY) {
-      return QUORUM_SLOT_COUNT;
+      return RECOVERY_SLOT_COUNT;
     }
     boolean isQuorumBlocked =
         slots.entrySet().stream()
@@ -294,7 +299,10 @@ public final class PartitionPuller {
                 entry ->
                     entry.getKey().priority() == PullGoal.QUORUM_PRIORITY
                         && entry.getValue().hasGrantedSlot());
-    return isQuorumBlocked ? 1 : SLOT_COUNT;
+    if (isQuorumBlocked) {
+      return 1;
+    }
+    return isRecovery ? RECOVERY_SLOT_COUNT : SLOT_COUNT;
   }
 
   /**

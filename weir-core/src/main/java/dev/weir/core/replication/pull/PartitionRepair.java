@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Of the pulls with one priority, one runs. It is replaced when its latency per page is more
  *       than twice another's, which covers slow, stalled and cooled-down sources.
  *   <li>Lower priorities are suspended, unless all pulls above them are slow. The pull of hints
- *       waits for a limited time, because a slow node may always have another.
+ *       waits for only one of them, because a slow node may always have another.
  *   <li>A finished pull satisfies every goal that it matches. A pull that it had replaced starts
  *       again, and so lists only the remaining difference.
  * </ol>
@@ -41,8 +41,6 @@ final class PartitionRepair {
   private static final long SLOW_LOCAL_SYNC_MS = 250;
 
   private static final long SLOW_LOCAL_DISK_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  private static final long MAX_HANDOFF_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RepairContext context;
   private final int partitionIndex;
@@ -132,6 +130,7 @@ final class PartitionRepair {
   private void finishPull(Pull finished, List<Pull> earlierPulls, PullResult result) {
     List<Pull> satisfied = new ArrayList<>();
     for (Pull pull : pulls) {
+      pull.hasYielded = true;
       if (!finished.goal.includesScopeOf(pull.goal)) {
         continue;
       }
@@ -170,6 +169,9 @@ final class PartitionRepair {
     /** A pull restarts only once, so that a series of short pulls cannot starve it. */
     boolean wasRestarted;
 
+    /** Whether another pull has finished since this one was added. */
+    boolean hasYielded;
+
     Pull(PullGoal goal, SourceClient source, SourceSlots slots) {
       this.goal = goal;
       this.source = source;
@@ -187,8 +189,7 @@ final class PartitionRepair {
     }
 
     boolean isOverdue() {
-      return goal.options().workClass() == WorkClass.HANDOFF
-          && context.loop().getNanos() - slotRequest.busySinceNanos() > MAX_HANDOFF_DELAY_NANOS;
+      return hasYielded && goal.options().workClass() == WorkClass.HANDOFF;
     }
 
     boolean isRunning() {

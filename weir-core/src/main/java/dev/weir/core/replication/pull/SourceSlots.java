@@ -17,12 +17,12 @@ import java.util.function.LongSupplier;
 final class SourceSlots {
 
   /**
-   * The limit while a long pull runs. Two keep the source busy, and more would only keep their
-   * partitions from a source that finishes earlier.
+   * The limit while a long pull runs. These fill the source's window, and more would only keep
+   * their partitions from a source that finishes earlier.
    */
-  private static final int LONG_PULL_SLOT_COUNT = 2;
+  private static final int LONG_PULL_SLOT_COUNT = 4;
 
-  private static final long LONG_PULL_KEY_COUNT = 16 * ScanRange.MAX_PAGE_KEY_COUNT;
+  private static final long LONG_PULL_KEY_COUNT = 16_384;
 
   /**
    * A request for a slot. The partition with the fewest usable copies is served first, and then the

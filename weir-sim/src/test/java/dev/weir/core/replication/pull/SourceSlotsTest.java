@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SourceSlotsTest {
   private final Simulator simulator = new Simulator(1);
   private final SourceSlots slots =
-      new SourceSlots(new SimulatedLoop(simulator, "receiver"), () -> 4);
+      new SourceSlots(new SimulatedLoop(simulator, "receiver"), () -> 8);
   private long remainingKeyCount = 100_000;
   private final List<SourceSlots.Request> requests =
       IntStream.range(0, 10)
@@ -25,13 +25,13 @@ class SourceSlotsTest {
   }
 
   @Test
-  void runsTwoLongPullsOrFourShortOnes() {
+  void runsFourLongPullsOrShortOnesInEverySlot() {
     requests.forEach(slots::acquireSlot);
-    assertThat(countGrantedSlots()).isEqualTo(2);
+    assertThat(countGrantedSlots()).isEqualTo(4);
 
     remainingKeyCount = 100;
     slots.releaseSlot(requests.get(0));
 
-    assertThat(countGrantedSlots()).isEqualTo(4);
+    assertThat(countGrantedSlots()).isEqualTo(8);
   }
 }
