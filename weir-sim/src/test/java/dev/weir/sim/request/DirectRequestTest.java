@@ -12,6 +12,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.Recipients;
@@ -23,6 +24,7 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -108,6 +110,36 @@ class DirectRequestTest {
     assertThat(results.get(3).getErrorMessage()).contains("replaced by sequence 5");
     assertThat(ReplicaAck.isFull(results.get(4).getResult())).isTrue();
     assertThat(getState(first).versions()).singleElement().matches(it -> it.dot().sequence() == 6);
+    assertThat(first.getNode().getDirect().getInFlightCount()).isZero();
+  }
+
+  /** A batch retains all of its values until the sync, and 1.5 KB of a frame expand to 1 MiB. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admissionCountsEveryValueOfBatch(boolean areValuesStored) {
+    first.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
+    WriteTime now = first.getNode().getContext().stamps().getWriteTime();
+    var time = new DirectTime(now.stampMs(), now.horizonMs(), now.wallMs());
+    var futureTime = new DirectTime(now.stampMs() + 1, now.horizonMs(), now.wallMs());
+    var recipients = new Recipients(Recipients.NO_FALLBACK, new long[0]);
+    var value = new byte[Limits.MAX_VALUE_BYTES];
+    long maxBytes = first.getNode().getContext().settings().get(Coordinator.MAX_WRITE_BYTES);
+    var writes = new ArrayList<DirectClient.Write>();
+    writes.add(new DirectClient.Write(createRequest(1), time, recipients, new Response<>()));
+    for (int sequence = 2; sequence < 2 + maxBytes / value.length; sequence++) {
+      var request = new WriteRequest(Key.of(KEY), value, "w".getBytes(UTF_8), sequence, null, 0);
+      writes.add(
+          new DirectClient.Write(
+              request, areValuesStored ? time : futureTime, recipients, new Response<>()));
+    }
+
+    DirectClient.writeBatch(first.getNode().getDirect(), writes, first.getLoop().getNanos());
+    Response<Long> refused = writeWithTimeErrors(0, 0, 0);
+    first.getDisk().setCondition(SimulatedDisk.Condition.HEALTHY);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(refused.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(refused.getErrorMessage()).contains("bytes are in flight");
     assertThat(first.getNode().getDirect().getInFlightCount()).isZero();
   }
 

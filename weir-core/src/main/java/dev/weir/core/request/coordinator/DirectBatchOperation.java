@@ -40,6 +40,7 @@ final class DirectBatchOperation {
   private List<Entry> entries;
   private @Nullable Runnable onCompletion;
 
+  /** Includes the records that are not stored, because the batch retains them too. */
   private long sizeBytes;
 
   DirectBatchOperation(
@@ -64,6 +65,8 @@ final class DirectBatchOperation {
     WriteTime acceptedTime = null;
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
+      byte[] value = entry.request.value();
+      sizeBytes += entry.request.key().getBytes().length + (value == null ? 0 : value.length);
       try {
         DeltaFactory.checkLength("key", entry.request.key().getBytes(), Limits.MAX_KEY_BYTES);
         DeltaFactory.validateRequest(entry.request);
@@ -76,7 +79,7 @@ final class DirectBatchOperation {
         entry.setError(e.code, e.reason);
       }
     }
-    service.writeAdmission.acquire(stored.getCount(), sizeBytes);
+    service.writeAdmission.acquire(entries.size(), sizeBytes);
     if (stored.getCount() == 0) {
       finishBatch(startNanos);
     } else {
@@ -99,7 +102,6 @@ final class DirectBatchOperation {
         service.coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, time);
     entry.delta = delta;
     entry.storedIndex = stored.addWrite(placement, request.key(), delta, isSpare);
-    sizeBytes += request.key().getBytes().length + delta.versions().get(0).valueLength();
   }
 
   private boolean isFallback(Entry entry) {
@@ -201,7 +203,7 @@ final class DirectBatchOperation {
 
   private void finishBatch(long nowNanos) {
     recordMetrics(nowNanos - receivedNanos);
-    service.writeAdmission.release(stored.getCount(), sizeBytes);
+    service.writeAdmission.release(entries.size(), sizeBytes);
     Runnable completion = onCompletion;
     onCompletion = null;
     entries = List.of();
