@@ -285,10 +285,7 @@ final class FaultInjector {
     switch (fault) {
       case CRASH -> hostFaults.stopTemporarily(host, host::crash);
       case POWER_LOSS -> hostFaults.stopTemporarily(host, () -> hostFaults.cutPower(host));
-      case CLUSTER_POWER_LOSS ->
-          cluster
-              .getHosts()
-              .forEach(each -> hostFaults.stopTemporarily(each, () -> hostFaults.cutPower(each)));
+      case CLUSTER_POWER_LOSS -> cutPowerOfAllHosts();
       case PAUSE -> hostFaults.pauseHost(host);
       case SUSPENSION -> drawHosts(host, 0.15).forEach(hostFaults::suspendHost);
       case LAGGING_PAIR -> interruptPair(List.of(host, pickRandom(random, cluster.getHosts())));
@@ -318,6 +315,18 @@ final class FaultInjector {
       case FULL_REPAIR -> operator.startFullRepair();
       case HANG_TRANSFER -> operator.hangTransfers(random.nextInt(1, 4));
       default -> throw new IllegalArgumentException("fault=" + fault + " has a precondition");
+    }
+  }
+
+  /** The hosts share a downtime, because the outage ends with the second restart. */
+  private void cutPowerOfAllHosts() {
+    long downtimeMs = random.nextBoolean() ? 0 : random.nextLong(20_000);
+    for (SimulatedHost host : cluster.getHosts()) {
+      hostFaults.cutPower(host);
+      undos.scheduleUndo(
+          "start " + host,
+          downtimeMs + random.nextLong(1L << random.nextInt(8, 14)),
+          () -> hostFaults.startUnlessDestroyed(host));
     }
   }
 
