@@ -106,6 +106,8 @@ final class DirectRouter {
       return trySendToCoordinator(operation, CoordinationReason.NO_VOTES, nowNanos);
     }
     boolean isWrite = operation.command instanceof WriteCommand;
+    // It then stops waiting for nodes that may be paused, before the backlog would shed it.
+    boolean isOld = nowNanos - operation.startNanos >= dispatcher.config.timeoutNanos() / 4;
     int delayedCount = 0;
     boolean hasBusyReplica = false;
     for (int index = 0; index < REPLICA_COUNT; index++) {
@@ -113,6 +115,9 @@ final class DirectRouter {
           index < group.replicas.length
               ? ReplicaState.assessNode(group.replicas[index], isWrite, nowNanos)
               : ReplicaState.UNSUPPORTED;
+      if (isOld && states[index] == ReplicaState.CONNECTING) {
+        states[index] = ReplicaState.STALLED;
+      }
       if (states[index].isDelayed()) {
         delayedCount++;
         hasBusyReplica |= !group.replicas[index].isSilent();
@@ -132,7 +137,7 @@ final class DirectRouter {
       return trySendToReplicas(operation, group, fallback, nowNanos);
     }
     if (readyCount + delayedCount < (fallback == null ? 2 : 1)
-        && !areAllNodesPausing(group, operation, nowNanos)) {
+        && (isOld || !areAllNodesPausing(group, operation, nowNanos))) {
       return trySendToCoordinator(operation, CoordinationReason.STALLED, nowNanos);
     }
     for (int index = 0; isWrite && index < REPLICA_COUNT; index++) {
@@ -143,15 +148,11 @@ final class DirectRouter {
     return false;
   }
 
-  /**
-   * Returns whether a replica is silent, and the best coordinator has recently been so too. That
-   * ends before the backlog would shed {@code operation}, so that it can outlast a long pause.
-   */
+  /** Returns whether a replica is silent, and the best coordinator has recently been so too. */
   private boolean areAllNodesPausing(
       ReplicaGroup group, ClientOperation<?> operation, long nowNanos) {
     ServerNode coordinator = router.selectNode(operation, nowNanos);
-    return nowNanos - operation.startNanos < dispatcher.config.timeoutNanos() / 4
-        && coordinator != null
+    return coordinator != null
         && !coordinator.isHealthy()
         && Stream.of(group.replicas).anyMatch(ServerNode::isSilent);
   }

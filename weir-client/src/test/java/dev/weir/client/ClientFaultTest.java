@@ -206,6 +206,21 @@ class ClientFaultTest extends ClientTestBase {
         () -> client.put(key, VALUE, WRITER).handle((outcome, failure) -> failure == null).join());
   }
 
+  /** Silence is counted in ticks, so the slow loop does not notice it before the write is old. */
+  @Test
+  void sendsAWriteThatGetsNoClockSamplesToACoordinator() {
+    connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofSeconds(4)));
+    cluster.nodes.forEach(node -> node.setFrozen(true));
+    client.eventLoops.scheduleWithFixedDelay(
+        () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100)),
+        0,
+        1,
+        TimeUnit.MILLISECONDS);
+
+    assertFailure(
+        client.put(key, VALUE, WRITER), OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void refusesWritesWhenEveryNodeIsDown() {
     connectClient();
