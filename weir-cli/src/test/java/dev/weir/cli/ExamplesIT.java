@@ -266,10 +266,19 @@ class ExamplesIT {
         .matches("partial\n\\{.*scanned-line.*\n");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"scan", "changes --cursor START --until-caught-up"})
+  @Test
   @ExpectedToFail("FE-31: a command without state cannot see the partial line in its pipe")
-  void firstEntryIsWholeAfterAPartialLineInAReusedPipe(String command) {
+  void firstEntryIsWholeAfterAPartialLineInAReusedPipeOfAScan() {
+    assertFirstEntryIsWhole("scan");
+  }
+
+  @Test
+  @ExpectedToFail("FE-31: a command without state cannot see the partial line in its pipe")
+  void firstEntryIsWholeAfterAPartialLineInAReusedPipeOfTheFeed() {
+    assertFirstEntryIsWhole("changes --cursor START --until-caught-up");
+  }
+
+  private void assertFirstEntryIsWhole(String command) {
     putValue("piped-line", "1", WriteOptions.ofWriter("writer", 1));
     String script = "(printf partial; bin/weir %s --host %s --match piped-line) | cat";
 
