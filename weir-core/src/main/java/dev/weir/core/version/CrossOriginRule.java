@@ -31,9 +31,7 @@ public final class CrossOriginRule {
   /** Returns whether another origin of {@code state} has replaced {@code version}. */
   public static boolean isHidden(KeyState state, Version version) {
     return version.dot().actor().isWriter()
-        ? findHidingEntry(state, version) != null
-            || isEndedVersion(state, version)
-            || isRetryOfHeldCopy(state, version)
+        ? findHidingEntry(state, version) != null || isEndedVersion(state, version)
         : isReplacedCopy(state, version);
   }
 
@@ -99,23 +97,6 @@ public final class CrossOriginRule {
     return entry.expiresAtMs() == WriterEntry.NO_EXPIRY_TIME || entry.boundMs() == Bounds.PERMANENT
         ? 0
         : Math.max(0, Math.max(0, entry.boundMs() - entry.timestampMs()) - ttlMs);
-  }
-
-  /** A retry extends no TTL. The same write after the first one's bound is a new write. */
-  private static boolean isRetryOfHeldCopy(KeyState state, Version version) {
-    for (Coverage other : state.vector().listOtherOrigins(version.dot().actor())) {
-      Dot dot = version.dot().withOrigin(other.actor().origin());
-      Version copy = state.findVersion(dot);
-      WriterEntry entry = state.vector().findEntry(dot);
-      if (copy != null
-          && entry != null
-          && copy.getTtlMs() >= version.getTtlMs()
-          && copy.expiresAtMs() < version.expiresAtMs()
-          && version.writtenAtMs() <= copy.expiresAtMs() + getGraceMs(state, entry, version)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.weir.core.request.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.migration.PinnedLosses;
+import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteRule;
 import dev.weir.core.version.Actor;
 import dev.weir.core.version.Bounds;
@@ -220,6 +221,29 @@ class LegacyImportTest {
         .isEmpty();
     KeyState recovered = restoreState(standby, STANDBY_ID, NOW_MS, KeyState.EMPTY, PRIMARY_ID);
     assertThat(readDots(restoreState(retry, PRIMARY_ID, NOW_MS, recovered, PRIMARY_ID))).isEmpty();
+  }
+
+  /** A first attempt that the standby has stored itself is the control. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryInTheStandbyGetsItsWholeTtl(boolean isFirstAttemptImported) {
+    long ttlMs = 3_600_000;
+    KeyState attempt = createExpiringWrite(NOW_MS - ttlMs, ttlMs);
+    KeyState retry = createExpiringWrite(NOW_MS - 1_000, ttlMs);
+    KeyState standby =
+        isFirstAttemptImported ? importAsRelease041(attempt, PRIMARY_ID, NOW_MS - ttlMs) : attempt;
+
+    KeyState retried = WriteRule.decideWrite(standby, retry, Origin.CLIENT, 0).state();
+
+    assertThat(readDots(retried)).containsExactly(WRITER_DOT);
+    assertThat(readDots(retried.collect(NOW_MS + ttlMs / 2))).containsExactly(WRITER_DOT);
+    assertThat(readDots(restoreToStandby(retry, NOW_MS, standby))).containsExactly(WRITER_DOT);
+  }
+
+  private static KeyState createExpiringWrite(long timeMs, long ttlMs) {
+    Version value = Version.ofValue(WRITER_DOT, timeMs, timeMs + ttlMs, new byte[1]);
+    return KeyState.ofDatedWrite(
+        value, Bounds.computeNewWriteBoundMs(value, Bounds.DEFAULT_GRACE_MS), VersionVector.EMPTY);
   }
 
   private static KeyState importAsRelease041(KeyState backup, long sourceId, long stampMs) {
