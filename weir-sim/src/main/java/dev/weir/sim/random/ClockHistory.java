@@ -247,22 +247,29 @@ final class ClockHistory {
         countsDowntime
             ? Math.max(errors.getMax(), leadNanos) - errors.getMin() + MAX_ACCEPTED_LAG_NANOS
             : clock.savedLagNanos;
-    int startingCount = 0;
+    long peerFastNanos = -1;
     for (Map.Entry<SimulatedHost, HostClock> peer : hostClocks.entrySet()) {
       if (!peer.getValue().isStopped
           && !cluster.getNetwork().isBlocked(peer.getKey().getAddress(), host.getAddress())) {
         maxLagNanos = Math.max(maxLagNanos, peer.getValue().lagNanos);
-        startingCount += peer.getValue().isStarting ? 1 : 0;
+        if (peer.getValue().isStarting && peer.getKey() != host) {
+          peerFastNanos = Math.max(peerFastNanos, getFastWallNanos(peer.getKey()));
+        }
       }
     }
     clock.lagNanos = Math.max(clock.lagNanos, Math.min(clock.savedLagNanos, maxLagNanos));
-    if (countsDowntime && startingCount > 1 && wallClocks.hasHadError()) {
-      // An estimate is never ahead of wall time.
-      long fastNanos =
-          Math.min(wallClocks.summarizeErrors(updateNanos).getMax(), MAX_JUMP_STEP_NANOS);
+    if (countsDowntime && peerFastNanos >= 0 && wallClocks.hasHadError()) {
+      // An estimate is never ahead of wall time, and the lower of two counts.
+      long fastNanos = Math.min(getFastWallNanos(host), peerFastNanos);
       leadNanos = Math.max(leadNanos, fastNanos);
       jumpNanos = Math.max(jumpNanos, sharedJumpNanos + fastNanos + missedNanos);
     }
+  }
+
+  private long getFastWallNanos(SimulatedHost host) {
+    return Math.min(
+        wallClocks.summarizeUsedErrors(host, /* hasTwoPeers= */ false, updateNanos).getMax(),
+        MAX_JUMP_STEP_NANOS);
   }
 
   /** Once all running hosts are connected members, their clock becomes the reference clock. */
