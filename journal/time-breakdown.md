@@ -13,7 +13,7 @@ In the triple fault, every node repeats a full repair, transfers hang, and each 
 
 | Limit | How it was counted | Value |
 |---|---|---|
-| One write | [A bare 2-of-3 synced write](../benchmarks/topology-probe/TopologyProbe.java) at the same rate, on the same 12 pairs of cores and disk, without batch intervals | Median 1.3 ms, p99 2.1 ms |
+| One write | A bare 2-of-3 synced write (`benchmarks/topology-probe`) at the same rate, on the same 12 pairs of cores and disk, without batch intervals | Median 1.3 ms, p99 2.1 ms |
 | Healing | `n2` lacks about 319,000 keys, by the count of hints. At 1,088 bytes each, they are written once at the disk's 2,000 MB/s, which was measured with 3 s of direct 4 MiB writes. | 0.17 s |
 | Write rate | 3 copies of 1,088 bytes at that bandwidth | 610,000 writes/s |
 

@@ -30,6 +30,10 @@
       <includes>
         <include>README.md</include>
         <include>weir-*/README.md</include>
+        <include>weir-cli/FAULT-TESTS.md</include>
+        <include>benchmarks/README.md</include>
+        <include>model/README.md</include>
+        <include>tools/*/README.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
