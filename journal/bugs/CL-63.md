@@ -1,6 +1,6 @@
 # CL-63: Idle readers lock out a node's writers
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed, except as the [known issues](../../docs/known-issues.md) state
 
 **Found by.** The independent tester of the clients (a model).
 

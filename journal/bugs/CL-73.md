@@ -1,6 +1,6 @@
 # CL-73: A Java client that resumes from a long pause fails its new requests for 100 ms
 
-Status: fixed for a pause that the client's clocks show. The rest is a [known issue](../../README.md#known-issues).
+Status: fixed for a pause that the client's clocks show. The rest is a [known issue](../../docs/known-issues.md).
 
 **Found by.** The independent tester of the client fixes (a model). It is a regression from [CL-71](CL-71.md); 0.4.0 passed 4 of 4 pauses.
 

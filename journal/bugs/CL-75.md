@@ -1,6 +1,6 @@
 # CL-75: A paused proxy runs the writes that waited behind other commands
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed, except as the [known issues](../../docs/known-issues.md) state
 
 **Found by.** The independent clients tester (a model).
 

@@ -1,6 +1,6 @@
 # ME-41: Two healthy holders refuse every write without a metadata quorum
 
-Status: fixed
+Status: fixed, with a documented limit
 
 **Found by** the audit of limits, and shown by the independent membership tester (a model).
 

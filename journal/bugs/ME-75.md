@@ -1,6 +1,6 @@
 # ME-75: A reboot hides a rollback that the lost disk reveals late
 
-Status: fixed; [ME-84](ME-84.md) is a remaining case, and [ME-86](ME-86.md) a false report that the fix causes
+Status: fixed; [ME-84](ME-84.md) was a remaining case, and [ME-86](ME-86.md) a false report that the fix caused
 
 **Found by** the independent tester of the data-loss guards (a model), on real processes.
 

@@ -1,6 +1,6 @@
 # ME-77: No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone
 
-Status: fixed; [ME-78](ME-78.md) is a remaining case
+Status: fixed; [ME-78](ME-78.md) was a remaining case
 
 **Found by** the independent tester of [ME-74](ME-74.md) (a model), on real processes. 0.4.0 has it too.
 

@@ -1,6 +1,6 @@
 # ME-89: A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS`
 
-Status: redefined
+Status: the false `DATA_LOSS` is redefined; the needless catch-up is open
 
 **Found by** the independent tester of [ME-82](ME-82.md)'s fix (a model), on real processes.
 
@@ -11,6 +11,6 @@ If n1 had booted on its new disk with a clock an hour slow, `DATA_LOSS` named 16
 
 **Attempts.** None. The fix of ME-82 stays, because stale quorum reads are worse than a false report.
 
-**Test.** `returned_disk_resets_other_replica.py --slow-clock` is expected to fail.
+**Test.** `returned_disk_resets_other_replica.py --slow-clock` was expected to fail in 0.4.1, and is deleted.
 
 **In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises no `DATA_LOSS` (`ReplacedPeerTest.returnOfAnOldDiskAfterAllWereReplacedIsNoLoss`). A process that only the old disk remembers still causes a catch-up, and the warning.

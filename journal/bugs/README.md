@@ -73,7 +73,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-13](VE-13.md) | After fast clocks are corrected, a key without siblings refuses a 65th | fixed |
 | [VE-14](VE-14.md) | A made-up context hides later writes, or stops nodes | fixed |
 | [VE-15](VE-15.md) | A pause that is hidden from both clocks frees a value early | documented limit |
-| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | fixed |
+| [VE-16](VE-16.md) | A node that resumes from a memory snapshot reuses dots and keeps its vote | fixed, with a documented limit |
 | [VE-17](VE-17.md) | One bad horizon spreads, is saved and blocks every write | fixed |
 | [VE-18](VE-18.md) | `repair verify` fails although no write is missing | fixed |
 | [VE-19](VE-19.md) | At the metadata limit, a known writer cannot delete its value | fixed |
@@ -113,7 +113,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
 | [VE-54](VE-54.md) | A value lost its writer | redefined by the contract |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
-| [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed |
+| [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed, with a documented limit |
 | [VE-57](VE-57.md) | Writes without a `WRITER` failed on a slow network | partly fixed |
 | [VE-58](VE-58.md) | `repair verify` reported missing writes on a converged cluster | fixed |
 | [VE-59](VE-59.md) | A write with the context did not lift the metadata limit | open |
@@ -305,7 +305,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-38](ME-38.md) | A forced removal discards the last copy, on a withdrawn node | fixed |
 | [ME-39](ME-39.md) | A disk that cannot be read counts as healthy | fixed |
 | [ME-40](ME-40.md) | `can-stop` skips its lag check for an impaired host | fixed |
-| [ME-41](ME-41.md) | Two healthy holders refuse every write without a metadata quorum | fixed |
+| [ME-41](ME-41.md) | Two healthy holders refuse every write without a metadata quorum | fixed, with a documented limit |
 | [ME-42](ME-42.md) | A voter with a stalled disk is not replaced | fixed |
 | [ME-43](ME-43.md) | A reboot after a complete exclusion blocks reads | fixed |
 | [ME-44](ME-44.md) | A node in a crash loop is never overdue | fixed |
@@ -339,9 +339,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-72](ME-72.md) | The reboot of an absent node prevents its own removal | fixed |
 | [ME-73](ME-73.md) | The attempt at ME-71 hid a real loss of two copies | fixed, by undoing its cause; no release had it |
 | [ME-74](ME-74.md) | A running original hides the loss of its clone's disk | fixed; [ME-76](ME-76.md) and [ME-77](ME-77.md) were remaining cases |
-| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed |
+| [ME-75](ME-75.md) | A reboot hides a rollback that the lost disk reveals late | fixed; [ME-84](ME-84.md) was a remaining case, and [ME-86](ME-86.md) a false report that the fix caused |
 | [ME-76](ME-76.md) | A process records only its first rollback | fixed; the fix caused [ME-83](ME-83.md) |
-| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed |
+| [ME-77](ME-77.md) | No `DATA_LOSS` if the empty partner syncs from an original that has not heard of its clone | fixed; [ME-78](ME-78.md) was a remaining case |
 | [ME-78](ME-78.md) | No `DATA_LOSS` if no peer that recorded a clone answers during the recovery | fixed |
 | [ME-79](ME-79.md) | A restarted node fails a write whose only other healthy holder is a transfer target | fixed |
 | [ME-80](ME-80.md) | A write does not count the copy of a member that joined after its start | fixed |
@@ -353,7 +353,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-86](ME-86.md) | An isolated start of a copy turns a later reboot into a false `DATA_LOSS` | redefined |
 | [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | redefined |
 | [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
-| [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | redefined |
+| [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | the false `DATA_LOSS` is redefined; the needless catch-up is open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |
@@ -436,7 +436,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-80](CL-80.md) | A node that shuts down sends no routing notice | fixed |
 | [CL-81](CL-81.md) | After one short pause, a distant Java client refuses reads for as long as its load lasts | fixed, by undoing its cause; no release had it |
 | [CL-82](CL-82.md) | Long HTTP heads exhaust the heap of a small node | fixed |
-| [CL-83](CL-83.md) | Unfinished HTTP trailers exhaust the heap of a small node | open |
+| [CL-83](CL-83.md) | Unfinished HTTP trailers exhaust the heap of a small node | fixed |
 | [CL-84](CL-84.md) | After a pause of 3 s, a busy proxy fails new writes for 100 ms | open |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |

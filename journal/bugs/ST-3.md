@@ -1,6 +1,6 @@
 # ST-3: A fast clock turns a lost segment into an expired one
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed, except as the [known issues](../../docs/known-issues.md) state
 
 **Found by.** The independent storage tester (a model).
 

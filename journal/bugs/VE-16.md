@@ -1,6 +1,6 @@
 # VE-16: A node that resumes from a memory snapshot reuses dots and keeps its vote
 
-Status: fixed
+Status: fixed, with a documented limit
 
 Since 0.4.0, [the nodes that can acknowledge a write confirm its generated dot](../dot-tokens.md#witnesses). That ends the loss under "Remainder" while either disk of the write is intact. The stale read is a limit, proved below.
 

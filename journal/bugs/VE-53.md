@@ -1,6 +1,6 @@
 # VE-53: An expired hint removed a later write that got `OK`
 
-Status: fixed, except as the [known issues](../../README.md#known-issues) state
+Status: fixed, except as the [known issues](../../docs/known-issues.md) state
 
 **Found by** the promise check, and accepted in [VE-50](VE-50.md). The independent versions tester (a model) showed it on 0.4.0.
 

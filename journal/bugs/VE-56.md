@@ -1,6 +1,6 @@
 # VE-56: The purge revived replaced values although the disks had room
 
-Status: fixed
+Status: fixed, with a documented limit
 
 **Found by** an audit of the documented limits. The independent versions tester (a model) showed it on 0.4.0.
 
