@@ -53,7 +53,19 @@ On another host, 0.4.1 had a write p99 of 213 ms in the second case, and failed 
 
 With four nodes stopped for up to 200 ms at a time, `resends_pile_up_on_throttled_nodes.py` had 12 resends in 60,000 writes, where [TI-6](bugs/TI-6.md) recorded 6,788.
 
-RESTART
+One of 4 nodes was down for 10 s at 52,000 writes/s. The nodes shared 6 cores and had no ahead-of-time cache, so their compilers took 1 to 1.5 cores during the outage.
+
+| Build | p99 of accepted writes, ms: down; first 15 s back; next 15 s | Failed writes | Direct requests/s in the first 15 s back |
+|---|---|---|---|
+| 0.4.1, with 0 to 17% steal time | 235; 1,431; 688 | 357,000 | 5,500 |
+| Before | 1,177; 1,121; 224 | 405,000 | 5,500 |
+| After | 84; 98; 108 | 0 | 56,700 |
+| e4adbe1e, with compression and the new replication | 331; 624; 119 | 2,100 | 56,700 |
+| The same, with 2 to 10% steal time | 968; 1,068; 224 | 143,000 | 47,900 |
+
+A first run of "after" is left out, because other processes took up to 70% of the cores. Only the fourth row converged within the 30 s that were observed, after 29 s.
+The collapse to coordinators is gone, but the target of 40 ms is missed. The cores were saturated in the last two rows, and in the outage itself both were worse than 0.4.1, which I did not explain.
+While a node of four is down, spare copies are a quarter of the others' work, and they are sent even while writes are shed. Leaving them out under overload is the next thing to try. It may lengthen convergence.
 
 ## What failed
 
