@@ -32,6 +32,8 @@ Each row gives a check of release 0.4.1 and its successor. "Looser" always names
 | A purge may return a value without `OK` (VE-56). | `PURGE` | The same |
 | A preserved copy needs a late sequence (`checkPreservedValue`), and weakens `mustReplace`. | None | The mechanism is gone. Such a sibling now fails `findInvalidValue`. |
 | A consumer that is caught up has each `OK`, and ends equal to a read. | `checkDelivered`, `Workload.checkConvergedConsumer` | Stricter: no node's clock filters the two sides first. |
+| Converged replicas have equal values and markers. | `ConvergenceChecker` | Stricter: also equal removal times. |
+| No node reports `DATA_LOSS`. | `LossReports` | Equal. The operator acknowledges the new `POSSIBLE_DATA_LOSS` (rule 10) before it waits for a healthy status. That warning must name a node that lost data or was cloned, and only then may a cursor expire for it. |
 | Expired keys are collected; a failed write had no two healthy nodes; an answer comes within 2 s. | Unchanged | Equal |
 
 Two of five seeds used the expiring writer's deletes of release 0.2.0. No node writes those, and the contract makes a writer's delete permanent, so all seeds now use permanent deletes.
@@ -62,6 +64,8 @@ Two of five seeds used the expiring writer's deletes of release 0.2.0. No node w
 `weir bench` needed no change. It already counts a TTL from a write's last attempt, and restarts no sequence.
 
 ## The merge model
+
+Two of the prototype's mutants, other estimates of downtime, are deleted: 40,000 histories each violated nothing.
 
 Its oracle required every quorum read to omit a late retry of a replaced value. A directed history violates that in the model itself,
 although 240,000 random ones did not ([details](oracle.md#a-late-retry-can-be-shown-and-then-removed)). It now requires that of the final read.

@@ -32,6 +32,7 @@ On the rules of 0.4.1 the new oracle rejected 124 of 400 seeds. The messages wer
 - I first required an `OK` value to be hidden by its copies' uptime under any wall clock. Only an unconfirmed copy stores its uptime. A confirmed one waits for both clocks or
   the horizon, so slow wall clocks can delay it without a small bound while a member is down. That is rule 6 as approved, and is now in the guarantees.
 - I assumed that connected hosts have confirmed clocks. In a cluster of over 9 nodes that takes the first saved floors, about 5 s.
+- I took a warning of a possible loss for false unless the node had had another disk. A recovery that finds corruption also counts as a lost disk (1 seed in 3,550).
 - Two deletes with one sequence are one write to a node, also for the removal that a higher sequence causes (1 seed in 2,100).
 
 ## A late retry can be shown and then removed
@@ -50,3 +51,56 @@ The contract calls the retry a new write, so the read is right, and the removal 
 | 159 | `ContextEntries.addsEntry` took a key's own entry for a new one if a retry had raised its bound. A write with a writer and a context got `OVERLOADED` in a healthy cluster. | 7 in 1,000 |
 | 800000087 | The simulated store's range reads ignored the age of an unconfirmed copy. The real store did not. | 6 in 1,000 |
 | 800100449 | A restart began at the end of the latest time bucket, so quick reboots put the clock 3 s ahead of right wall clocks. | 1 in 3,000 |
+| 110452 | The open remainder of [VE-57](bugs/VE-57.md): three of a write's four witnesses had full disks, and the fifth holder was healthy but no witness. The oracle does not excuse it. | 1 in all runs |
+| 900130107 | The open [FE-28](bugs/FE-28.md), by its trace: a rollback by 0.6 s, another erased disk, and a consumer that paused across both. It is not excused either. | 1 in all runs |
+
+The seeds are those of the commits on which they failed.
+
+## Planted errors
+
+Each error was planted alone in the real code. The count is the number of seeds, from 0 on, up to the first failure. Without a profile, a seed draws any.
+
+| Part | Error | Seeds |
+|---|---|---|
+| Join | The first attempt keeps its TTL. | 3 |
+| | The lower removal time wins. | 2 |
+| | A higher sequence removes a write for that write's own period. | 85 |
+| | A superseded entry is dropped. | 12 |
+| | An absorbed write leaves no tombstone for repair. | Not in 250; 7 of `DIVERGENT_RETRIES` |
+| | The first attempt keeps its stamp. | **Not in 300** of `DIVERGENT_RETRIES` |
+| | A retry does not inherit a superseded attempt's longer TTL. | **Not in 300** of `DIVERGENT_RETRIES` |
+| Context | It covers hidden values. | 77 |
+| Admission | A covered write is acknowledged. | 1 |
+| | No observed removal | Not in 250; 2 of `LATE_WRITES` |
+| | The observed removal includes later writes. | **Not in 250, or in 300** of `DIVERGENT_RETRIES` |
+| | No floor or watermark refuses a write. | **Not in 250, or in 300** of `SUSPENSIONS` |
+| Period | It has no grace period. | 1 |
+| | It is doubled. | 13 |
+| | That of a writer's delete is finite. | 12 |
+| | A write's minimum timestamp stalls while a member is down. | 13 |
+| Expiry | Wall time alone hides. | 4 |
+| | Wall time alone frees. | 4 |
+| | The cluster clock alone hides. | Not in 250; 13 of `WRONG_DOWNTIMES` |
+| | No write is unconfirmed. | Not in 250; 97 of `LAGGING_CLOCKS` |
+| | Collection ignores the measured age. | Not in 250; 139 of `WRONG_DOWNTIMES` |
+| | An unconfirmed copy has no age of its own. | **Not in 250, or in 300** of `LAGGING_CLOCKS` |
+| Clock | Downtime is not counted. | Not in 250; 60 of `DOWNTIMES` |
+| | It is counted twice. | Not in 250; 171 of `DOWNTIMES` |
+| | The higher estimate counts. | Not in 250; 103 of `DOWNTIMES` |
+
+The first pass missed 11 of its 23 errors. That led to four changes, which the counts with a profile include:
+
+| Change | Effect |
+|---|---|
+| Clients retry an idle key's value around the end of its successor's period. | The observed removal is checked. Before, later writes explained every absence. |
+| Retries change their TTL, and the convergence check compares removal times. | The missing tombstone fails convergence. |
+| Half of the power losses of all hosts last for up to 20 s. | Uncounted downtime took 60 seeds, and 234 before, although the profile changed too. |
+| The oracle allows a jump only if two starting hosts have fast clocks. | The higher estimate is detected. It had been excused. |
+
+Five errors remain undetected. The reasons are by reasoning, and their scenarios are the next ones to add.
+
+- The first attempt's stamp matters only if that attempt is in the last seconds of a period that a replica has missed. Rule 3 excuses the retry of an earlier one, and the simulated periods are only 6 s.
+- An inherited TTL only prolongs a value, which the contract allows but does not require. The join's law tests are its check.
+- An observed removal of later writes needs a client write that is delayed for its whole period, and the floor refuses one after 2.5 s unless the replica lags.
+- A write below the floor must arrive after a collection, with all its copies delayed, and no simulated delay exceeds about 4 s. `watermark.pml` and the merge model have that mutant.
+- The simulated store knows the uptime of each key, which hides an unconfirmed copy as well. The real store knows it only per file.
