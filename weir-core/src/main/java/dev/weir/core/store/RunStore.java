@@ -49,10 +49,11 @@ public interface RunStore {
    * Stores some of those entries of another store's page whose keys are absent, and completes once
    * they are durable. The result also omits some entries whose states this store has.
    *
+   * @param maxValueBytes the most values that the result holds. No reservation covers them.
    * @param mayImport runs on any thread
    */
   CompletableFuture<ImportResult> importPage(
-      int partitionIndex, RunPage page, Predicate<KeyState> mayImport);
+      int partitionIndex, RunPage page, long maxValueBytes, Predicate<KeyState> mayImport);
 
   /**
    * Forgets the keys of a run's live entries, or none of them. A crash may undo this.

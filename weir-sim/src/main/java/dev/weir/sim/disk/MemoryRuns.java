@@ -212,7 +212,7 @@ final class MemoryRuns implements RunStore {
 
   @Override
   public CompletableFuture<ImportResult> importPage(
-      int partitionIndex, RunPage page, Predicate<KeyState> mayImport) {
+      int partitionIndex, RunPage page, long maxValueBytes, Predicate<KeyState> mayImport) {
     var imported = new ArrayList<KeyEntry>();
     var remaining = new ArrayList<KeyEntry>();
     for (KeyEntry entry : PAGE_CODEC.fromBytes(page.content())) {
@@ -228,7 +228,8 @@ final class MemoryRuns implements RunStore {
       }
     }
     if (imported.isEmpty()) {
-      return CompletableFuture.completedFuture(new ImportResult(0, Long.MAX_VALUE, remaining));
+      return CompletableFuture.completedFuture(
+          new ImportResult(0, Long.MAX_VALUE, limitValues(remaining, maxValueBytes)));
     }
     var result = new CompletableFuture<ImportResult>();
     store.applyRepairs(
@@ -245,9 +246,23 @@ final class MemoryRuns implements RunStore {
                   .mapToLong(entry -> entry.state().versions().get(0).timestampMs())
                   .min()
                   .orElse(Long.MAX_VALUE);
-          result.complete(new ImportResult(imported.size(), oldestMs, remaining));
+          result.complete(
+              new ImportResult(imported.size(), oldestMs, limitValues(remaining, maxValueBytes)));
         });
     return result;
+  }
+
+  private static List<KeyEntry> limitValues(List<KeyEntry> entries, long maxValueBytes) {
+    var limited = new ArrayList<KeyEntry>();
+    long valueBytes = 0;
+    for (KeyEntry entry : entries) {
+      valueBytes += entry.state().isLoaded() ? entry.state().getValueBytes() : 0;
+      limited.add(
+          valueBytes <= maxValueBytes
+              ? entry
+              : new KeyEntry(entry.key(), entry.state().toMetadata()));
+    }
+    return limited;
   }
 
   @Override

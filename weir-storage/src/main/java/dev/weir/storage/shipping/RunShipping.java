@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link RunStore} of a {@link LogStore}. Event loop only. */
 public final class RunShipping implements RunStore {
-  /** The most values that one import decompresses. The other entries remain without theirs. */
-  private static final long MAX_REMAINING_VALUE_BYTES = 4 << 20;
-
   /** {@code runIndexes} are the groups of the entries that are not equal. */
   private record DecodedPage(
       ReceivedPage page, BitSet equalIndexes, Map<Long, BitSet> runIndexes) {}
@@ -158,7 +155,7 @@ public final class RunShipping implements RunStore {
 
   @Override
   public CompletableFuture<ImportResult> importPage(
-      int partitionIndex, RunPage page, Predicate<KeyState> mayImport) {
+      int partitionIndex, RunPage page, long maxValueBytes, Predicate<KeyState> mayImport) {
     return Futures.startAction(
         () ->
             runWithMemory(
@@ -174,7 +171,10 @@ public final class RunShipping implements RunStore {
                                     .thenCompose(
                                         importedIndexes ->
                                             loadRemaining(
-                                                decoded, importedIndexes, reservation)))));
+                                                decoded,
+                                                importedIndexes,
+                                                maxValueBytes,
+                                                reservation)))));
   }
 
   /** Blocks. */
@@ -213,14 +213,17 @@ public final class RunShipping implements RunStore {
   }
 
   private CompletableFuture<ImportResult> loadRemaining(
-      DecodedPage decoded, BitSet importedIndexes, ValueBudget.Reservation reservation) {
+      DecodedPage decoded,
+      BitSet importedIndexes,
+      long maxValueBytes,
+      ValueBudget.Reservation reservation) {
     ReceivedPage page = decoded.page();
     var remainingIndexes = new BitSet();
     remainingIndexes.set(0, page.getEntries().size());
     remainingIndexes.andNot(importedIndexes);
     remainingIndexes.andNot(decoded.equalIndexes());
-    long valueBytes = Math.min(MAX_REMAINING_VALUE_BYTES, page.countValueBytes(remainingIndexes));
-    long maxValueBytes = reservation.tryAddBytes(valueBytes) ? valueBytes : 0;
+    long valueBytes = Math.min(maxValueBytes, page.countValueBytes(remainingIndexes));
+    long reservedBytes = reservation.tryAddBytes(valueBytes) ? valueBytes : 0;
     return resources.pageThreads.call(
         () ->
             new ImportResult(
@@ -230,7 +233,7 @@ public final class RunShipping implements RunStore {
                         i -> page.getEntries().get(i).state().versions().get(0).timestampMs())
                     .min()
                     .orElse(Long.MAX_VALUE),
-                page.loadEntries(remainingIndexes, maxValueBytes)));
+                page.loadEntries(remainingIndexes, reservedBytes)));
   }
 
   @Override

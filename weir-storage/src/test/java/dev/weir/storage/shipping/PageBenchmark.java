@@ -171,7 +171,7 @@ public final class PageBenchmark {
   private CompletableFuture<?> importPage(Page page) {
     return target
         .getRuns()
-        .importPage(page.partitionIndex(), page.page(), state -> true)
+        .importPage(page.partitionIndex(), page.page(), Long.MAX_VALUE, state -> true)
         .thenCompose(
             imported -> {
               List<KeyEntry> deltas =

@@ -126,7 +126,8 @@ class RunShippingTest extends RunTestBase {
 
   private CompletableFuture<RunStore.ImportResult> startImport(RunPage page) {
     LogStore store = fixture.store;
-    return fixture.loop.start(() -> store.getRuns().importPage(0, page, state -> true));
+    return fixture.loop.start(
+        () -> store.getRuns().importPage(0, page, Long.MAX_VALUE, state -> true));
   }
 
   private RunStore.ImportResult importPage(RunPage page) {
@@ -188,6 +189,29 @@ class RunShippingTest extends RunTestBase {
 
     assertThat(result.importedCount()).isZero();
     assertThat(result.remaining()).singleElement().matches(entry -> entry.state().isLoaded());
+  }
+
+  /** The values that remain wait for the store without a reservation. */
+  @ParameterizedTest
+  @CsvSource({"0,0", "131072,4", "1966080,60"})
+  void decompressesAtMostMaxValueBytes(long maxValueBytes, int expectedLoadedCount) {
+    var entries = new ArrayList<KeyEntry>();
+    for (int i = 0; i < 60; i++) {
+      KeyState report = createReport(i, 31);
+      KeyState state = report.mapVersions(it -> it.withPayload(32 << 10, new byte[32 << 10], 0));
+      entries.add(new KeyEntry(getReportKey(i, 500), state));
+    }
+    RunPage page = PageWriter.packEntries(entries);
+    LogStore store = fixture.store;
+
+    RunStore.ImportResult result =
+        fixture.loop.call(() -> store.getRuns().importPage(0, page, maxValueBytes, state -> true));
+
+    assertThat(page.getCostBytes()).isLessThan(8 << 10);
+    assertThat(result.remaining())
+        .hasSize(60)
+        .filteredOn(entry -> entry.state().isLoaded())
+        .hasSize(expectedLoadedCount);
   }
 
   @Test

@@ -272,7 +272,7 @@ final class EntryFetcher {
             costBytes,
             response -> {
               target.source().checkStateCount(response.keyCount(), 0, batch.size());
-              return importPage(target, response.requirePage())
+              return importPage(target, response.requirePage(), ValueBudget.MAX_PART_BYTES)
                   .thenCompose(imported -> applyFetched(target, imported.remaining()))
                   .thenApply(result -> response.keyCount());
             })
@@ -341,9 +341,11 @@ final class EntryFetcher {
   /**
    * Stores those entries of {@code page} that need no merge, with the page's blocks.
    *
+   * @param maxValueBytes as for {@link RunStore#importPage}
    * @return the result, once they are durable
    */
-  CompletableFuture<RunStore.ImportResult> importPage(Target target, RunPage page) {
+  CompletableFuture<RunStore.ImportResult> importPage(
+      Target target, RunPage page, long maxValueBytes) {
     if (page.entryCount() == 0) {
       return CompletableFuture.completedFuture(
           new RunStore.ImportResult(0, Long.MAX_VALUE, List.of()));
@@ -358,7 +360,11 @@ final class EntryFetcher {
             page.getCostBytes(),
             store
                 .getRuns()
-                .importPage(partitionIndex, page, state -> state.getCollectionTimeMs() > dueTimeMs))
+                .importPage(
+                    partitionIndex,
+                    page,
+                    maxValueBytes,
+                    state -> state.getCollectionTimeMs() > dueTimeMs))
         .thenApply(
             result -> {
               recordRepair(partitionIndex, result.importedCount(), result.oldestStampMs());

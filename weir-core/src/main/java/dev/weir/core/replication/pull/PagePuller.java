@@ -44,6 +44,12 @@ final class PagePuller {
   /** A run from one flush has only hundreds of keys of a partition. */
   private static final int PARALLEL_RUN_COUNT = 16;
 
+  /**
+   * Credits count compressed bytes, and only they bound the values that wait for the store. The
+   * further values of a page that expands more than telemetry does are fetched by key.
+   */
+  private static final int MAX_VALUE_BYTES_PER_CREDIT = 4;
+
   private record Comparison(List<ScanRange> ranges, MissingVersions missing) {}
 
   private final PullSession session;
@@ -226,16 +232,16 @@ final class PagePuller {
                 unreadable.recordError(response.readError());
                 nextCursor = response.requirePage().nextCursor();
                 arrival.complete(null);
-                return storePage(response.requirePage());
+                return storePage(response.requirePage(), maxBytes);
               })
           .thenCompose(unloaded -> forEachPart(unloaded, PagePuller.this::fetchEntries));
     }
 
     /** Returns the missing entries that came without their values. */
-    private CompletableFuture<List<KeyEntry>> storePage(RunPage page) {
+    private CompletableFuture<List<KeyEntry>> storePage(RunPage page, long creditBytes) {
       List<KeyEntry> missing = new ArrayList<>();
       return fetcher
-          .importPage(target, page)
+          .importPage(target, page, MAX_VALUE_BYTES_PER_CREDIT * creditBytes)
           .thenCompose(
               imported ->
                   forEachPart(imported.remaining(), part -> mergeLoadedEntries(part, missing))

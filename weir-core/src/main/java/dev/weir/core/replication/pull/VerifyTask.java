@@ -71,7 +71,8 @@ final class VerifyTask {
               }
               cursor = response.requirePage().nextCursor();
               session.recordProgress(response.requirePage().entryCount());
-              return fetcher.importPage(session.target, response.requirePage());
+              return fetcher.importPage(
+                  session.target, response.requirePage(), /* maxValueBytes= */ 0);
             })
         .thenCompose(
             imported ->
