@@ -43,6 +43,9 @@ All runs are on 8 cores of a busy host, with data on tmpfs, Zipf keys, JSON valu
 
 An overload now raises the throughput per core, because frames grow. Both builds had a p99 under 6 ms within 2 s after the overload.
 
+In a later pair of runs, 0.4.1 accepted 58,000 and 62,600 writes/s at those two rates, and e4adbe1e 70,700 and 93,400. The latter's generator was saturated at the higher rate, and then had 4,933 unknown outcomes and a slowest result of 2.03 s from its scheduled send.
+Most of the fall from 90aae8c0 is [compression](value-compression.md), which saves nothing on loopback. In a profiled pair at 150,000/s they accepted 133,500 and 97,300. Decompressing took 26% of a node's loop, and the client's I/O threads needed 12.3 µs per write against 8.7.
+
 | 4 nodes at 13,300 writes/s | Before: write p99; slowest; batch read p99, ms; hints/s | After |
 |---|---|---|
 | Two are stopped for 50 ms of 100 | 39; 150; 80; 1,990 | 41; 67; 54; 485 |

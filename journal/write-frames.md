@@ -55,3 +55,5 @@ The whole proxy took 31.8 and 27.1 µs at the higher rate. Its load had only ove
 ## Checks
 
 `WriteFrameTest` round-trips random records, and refuses every prefix of a frame. `RespFuzzTest` checks that a mutated frame is refused or decodes within its charge. `DirectWriteIT` sends frames to three real nodes, with and without TLS.
+
+`weir bench` of 0.4.1 ran against these nodes, and this one against nodes of 0.4.1, at 5,000 writes/s. Both had every request accepted from the first, none direct, a write p99 of 12 ms and a complete read-back. `zone_upgrade.py` runs both releases' proxies against a half-upgraded cluster.
