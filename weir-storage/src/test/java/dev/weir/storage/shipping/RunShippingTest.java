@@ -3,7 +3,9 @@ package dev.weir.storage.shipping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.store.AgeProof;
 import dev.weir.core.store.ApplyResult;
+import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.KeyPage;
 import dev.weir.core.store.KeyRange;
@@ -42,6 +44,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +156,65 @@ class RunShippingTest extends RunTestBase {
         .toList()
         .forEach(applied -> assertThat(fixture.loop.await(applied)).isEqualTo(ApplyResult.DURABLE));
     return result.importedCount();
+  }
+
+  @Test
+  void packedPageCarriesTheAgeOfAnUnconfirmedCopy() {
+    Key key = flushUnconfirmedReport(/* ageMs= */ 20_000);
+
+    shipPage(packPage(List.of(key)));
+
+    assertThat(fixture.read(0, key).versions().get(0).copyAge()).isEqualTo(-20_000);
+  }
+
+  @Test
+  @ExpectedToFail("VE-93: a run's page has the stored uptimes, which the receiver cannot decode")
+  void runPageCarriesTheAgeOfAnUnconfirmedCopy() {
+    Key key = flushUnconfirmedReport(/* ageMs= */ 20_000);
+
+    shipRuns();
+
+    assertThat(fixture.read(0, key).versions().get(0).copyAge()).isEqualTo(-20_000);
+  }
+
+  /** Returns the key of a copy that is {@code ageMs} old and in a run of the source. */
+  private Key flushUnconfirmedReport(long ageMs) {
+    var uptimeMs = new AtomicLong(1_000_000);
+    var ages =
+        new AgeProof() {
+          @Override
+          public long getProvenStampMs(long minStampMs, long maxStampMs) {
+            return UNPROVEN;
+          }
+
+          @Override
+          public long encodeCopyAge(long copyAgeMs) {
+            return uptimeMs.get() - copyAgeMs;
+          }
+
+          @Override
+          public long decodeCopyAgeMs(long copyAge) {
+            return uptimeMs.get() - copyAge;
+          }
+        };
+    for (StoreFixture each : List.of(source, fixture)) {
+      each.loop.execute(() -> each.store.setExpiryTime(new ExpiryTime(0, 0, 0, ages)));
+    }
+    int reportIndex = 1_000;
+    Map<Key, KeyState> reports = new TreeMap<>();
+    for (int vehicleId = 0; vehicleId < VEHICLE_COUNT; vehicleId++) {
+      for (int index = reportIndex; index < reportIndex + 10; index++) {
+        reports.put(
+            getReportKey(vehicleId, index),
+            createReport(vehicleId, index).mapVersions(it -> it.withUnconfirmed(true)));
+      }
+    }
+    changeSource(() -> applyDeltas(reports));
+    source.writeCheckpoint();
+    uptimeMs.addAndGet(ageMs);
+    Key key = getReportKey(0, reportIndex);
+    assertThat(readPages().stream().flatMap(page -> listKeys(listEntries(page)).stream())).contains(key);
+    return key;
   }
 
   @Test
