@@ -58,6 +58,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-51](ST-51.md) | A replay merges a refused write whose refusal record is corrupt | fixed |
 | [ST-52](ST-52.md) | A node without partitions never ends the hold of its skipped writes | fixed |
 | [ST-53](ST-53.md) | A forced removal beside 0.3.0 raises a false `DATA_LOSS` on a node with skipped writes | fixed |
+| [ST-54](ST-54.md) | An unconfirmed value that is copied from a sorted run loses its age | open |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -235,6 +236,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [BK-85](BK-85.md) | A standby lacks an equal restart after a long rollback of its primary | fixed |
 | [BK-86](BK-86.md) | Two clusters whose stamp clocks differ disagree on the periods of a writer that moves between them | open |
 | [BK-87](BK-87.md) | After a jump of the stamp clock, a deleted value returns | fixed |
+| [BK-88](BK-88.md) | A retry in the primary brings back a value that the standby has replaced | fixed |
+| [BK-89](BK-89.md) | A restore into an upgraded cluster shows expired values | fixed |
+| [BK-90](BK-90.md) | A retry does not get its TTL if release 0.4.1 has restored the first attempt | fixed |
 | [FE-1](FE-1.md) | A scan skips the rest of a partition beside an oversized key | fixed |
 | [FE-2](FE-2.md) | A `START` consumer loses acknowledged values in a crash | fixed |
 | [FE-3](FE-3.md) | A `START` consumer never gets a restarted sequence | fixed |

@@ -74,19 +74,18 @@ public final class LegacyImports {
     if (version.expiresAtMs() == Version.NEVER_EXPIRES || excessMs <= Version.MAX_CLOCK_SKEW_MS) {
       return version;
     }
-    boolean isHeld =
-        held != null
-            && held.writtenAtMs() == version.writtenAtMs()
-            && held.expiresAtMs() == version.expiresAtMs();
+    if (held != null
+        && held.writtenAtMs() == version.writtenAtMs()
+        && held.expiresAtMs() == version.expiresAtMs()) {
+      return version.withLifetime(held.getLifetime());
+    }
     return version.withLifetime(
-        isHeld
-            ? held.getLifetime()
-            : new Lifetime(
-                version.getWriteStampMs() - excessMs,
-                version.writtenAtMs(),
-                version.getTtlMs(),
-                /* isUnconfirmed= */ false,
-                version.arrivalDelayMs() + excessMs));
+        new Lifetime(
+            version.getWriteStampMs() - excessMs,
+            version.writtenAtMs(),
+            version.getTtlMs(),
+            /* isUnconfirmed= */ false,
+            version.arrivalDelayMs() + excessMs));
   }
 
   /**

@@ -41,17 +41,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicLong;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ships the runs of a second store to the store of the fixture. */
 class RunShippingTest extends RunTestBase {
@@ -168,7 +168,7 @@ class RunShippingTest extends RunTestBase {
   }
 
   @Test
-  @ExpectedToFail("VE-93: a run's page has the stored uptimes, which the receiver cannot decode")
+  @ExpectedToFail("ST-54: a run's page has the stored uptimes, which the receiver cannot decode")
   void runPageCarriesTheAgeOfAnUnconfirmedCopy() {
     Key key = flushUnconfirmedReport(/* ageMs= */ 20_000);
 
@@ -213,7 +213,8 @@ class RunShippingTest extends RunTestBase {
     source.writeCheckpoint();
     uptimeMs.addAndGet(ageMs);
     Key key = getReportKey(0, reportIndex);
-    assertThat(readPages().stream().flatMap(page -> listKeys(listEntries(page)).stream())).contains(key);
+    assertThat(readPages().stream().flatMap(page -> listKeys(listEntries(page)).stream()))
+        .contains(key);
     return key;
   }
 
