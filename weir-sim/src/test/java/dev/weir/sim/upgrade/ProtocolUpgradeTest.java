@@ -121,7 +121,7 @@ class ProtocolUpgradeTest {
             .build();
 
     mixed.getHosts().subList(0, 4).forEach(SimulatedHost::upgrade);
-    mixed.runFor(Duration.ofSeconds(120));
+    mixed.runFor(Duration.ofMinutes(2));
 
     assertThat(mixed.getView().getControl().absence().absences())
         .singleElement()
