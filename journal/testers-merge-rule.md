@@ -29,7 +29,7 @@ BK-86 and BK-89 have one root: an upgraded cluster's clock stays behind by its e
 
 ## What held
 
-The runs with links held only after the three fixes.
+The first three runs had the fixes that concern them.
 
 | Run | Result |
 |---|---|
@@ -38,10 +38,11 @@ The runs with links held only after the three fixes.
 | Opposite links at once between upgraded clusters with different outages, from old and from new directories | Equal reads, and no key sent and no gain of either clock in 24 s of idle time |
 | An upgrade after `kill -9` and a reboot, with undelivered hints for two of five nodes and two earlier outages | Every replica right, and `repair verify` passed |
 | An upgrade with a node down, then retries that extend a TTL of 50 s, unconfirmed writes, restores, `kill -9` and an erased node | Only ST-54 |
+| The same with a TTL of 40 s, more retries and an outage of 20 s, without the erased node | Every replica right at each of 7 checks, and `repair verify` passed |
 | All nodes reboot under wall clocks that are 2.5 hours fast, until the watermark has passed the values' bounds. The clocks are then corrected. | Every value returned, whether 0.4.1 or 0.5.0 had written it or a restore had brought it |
 | A backup of 0.4.1 in a new cluster, followed by retries of its replaced writes | No value returned |
 
-No node exited by itself.
+No node logged an error.
 
 ## Not tested
 
