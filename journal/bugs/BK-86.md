@@ -17,4 +17,4 @@ Release 0.4.1 decided these cases by wall times, and got most of them right. Wri
 **Why it has no fix.** BK-58 shows two histories with equal stored states and opposite right results. For the others, a fix would compare wall times in the import again, and the result would depend on the replica and on the order of the restores.
 Advancing an upgraded cluster's clock to wall time would remove the usual cause, but end all its periods early once.
 
-**Tests.** The five tests of `RestoreRuleTest` that name BK-86 are expected to fail.
+**Tests.** The six tests of `RestoreRuleTest` that name BK-86 are expected to fail.

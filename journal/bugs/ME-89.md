@@ -14,3 +14,5 @@ If n1 had booted on its new disk with a clock an hour slow, `DATA_LOSS` named 16
 **Test.** `returned_disk_resets_other_replica.py --slow-clock` was expected to fail in 0.4.1, and is deleted.
 
 **In 0.5.0.** Rollbacks and clones that are [revealed late](../late-rollbacks.md) now raise `POSSIBLE_DATA_LOSS`. This history raises no `DATA_LOSS` (`ReplacedPeerTest.returnOfAnOldDiskAfterAllWereReplacedIsNoLoss`). A process that only the old disk remembers still causes a catch-up, and the warning.
+
+A later review could not reproduce that catch-up in the simulator. `ReplacedPeerTest.returnOfAnOldDiskResetsNoOtherReplica` passes, and fails on 0.4.1. The script is deleted, so this has not been checked on real processes.

@@ -151,6 +151,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | fixed |
 | [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | redefined by the contract |
 | [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
+| [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | open |
+| [VE-94](VE-94.md) | Quorum reads fail for 5 s when two nodes rejoin after a reboot under slow wall clocks | open |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |
@@ -358,6 +360,8 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | redefined |
 | [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
 | [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | the false `DATA_LOSS` is redefined; the needless catch-up is open |
+| [ME-90](ME-90.md) | A readmission discards an erased replica's completed sync, and its catch-up stalls | open |
+| [ME-91](ME-91.md) | A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS` | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

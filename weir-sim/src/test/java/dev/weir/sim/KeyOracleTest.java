@@ -69,6 +69,17 @@ class KeyOracleTest {
   }
 
   @Test
+  void requiresEveryOkWriteInABackupOrACaughtUpConsumer() {
+    acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
+    acknowledgeWrite(sendPut("b", "second", 1, Set.of(), 0), WriteOutcome.HINTED);
+    assertThat(oracle.checkDelivered(Set.of("a"), createInstant())).isEmpty();
+    assertThat(oracle.checkDelivered(Set.of("b"), createInstant()))
+        .get()
+        .asString()
+        .contains("missing: put a");
+  }
+
+  @Test
   void rejectsDeletedValueAfterLateRetry() {
     acknowledgeWrite(sendPut("a", "first", 1, Set.of(), 0), WriteOutcome.OK);
     acknowledgeWrite(sendDelete(2), WriteOutcome.OK);

@@ -115,6 +115,51 @@ class ReplayTest extends StoreTestBase {
     assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(higher));
   }
 
+  /** Only a write without a context is logged before its lookup. */
+  @Test
+  void uncheckedSupersededWriteLeavesTombstoneAtItsTimestamp() throws IOException {
+    long timestampMs = nowMs + ROUND_MS;
+    KeyState superseded =
+        Writes.createPut(Writes.createDot("writer", 1), timestampMs, Version.NEVER_EXPIRES, 10);
+    Dot higherDot = Writes.createDot("writer", 2);
+    fixture.apply(KEY, Writes.createPut(higherDot, nowMs, nowMs + ROUND_MS, 10));
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    fixture.startApply(0, KEY, superseded, Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    fixture.loop.close();
+    release.complete(null);
+    fixture.restartAfterPowerLoss();
+
+    KeyState state = fixture.read(0, KEY);
+    assertThat(state.hasVersion(higherDot)).isTrue();
+    assertThat(state.versions())
+        .filteredOn(version -> version.kind() == Version.Kind.TOMBSTONE)
+        .extracting(Version::timestampMs)
+        .containsExactly(timestampMs);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.read(0, KEY)).isEqualTo(state);
+  }
+
+  /** The refused write outlasts the higher sequence, so a replay of it would leave its entry. */
+  @Test
+  void skipsWriteThatWasRefusedForARepairWhichFollowsItInTheLog() throws IOException {
+    KeyState sibling = Writes.createPut("other", 1);
+    KeyState higher = Writes.createPut(Writes.createDot("writer", 2), nowMs, nowMs + ROUND_MS, 10);
+    KeyState lower = Writes.createPut("writer", 1);
+    fixture.apply(KEY, sibling);
+    emptyCaches();
+    var release = blockThreads(fixture.store.resources.lookupThread);
+    var result = fixture.startApply(0, KEY, lower, Origin.CLIENT);
+    waitUntilUnmergedWritesAreDurable(1);
+    fixture.loop.await(fixture.startApply(0, KEY, higher, Origin.REPAIR));
+    release.complete(null);
+    assertThat(fixture.loop.await(result).status()).isEqualTo(ApplyResult.Status.SUPERSEDED);
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.read(0, KEY)).isEqualTo(sibling.merge(higher));
+  }
+
   @Test
   void doesNotMergeCheckpointedDeltaAgain() throws IOException {
     KeyState delete =

@@ -72,10 +72,10 @@ final class FaultInjector {
     simulator = cluster.getSimulator();
     random = simulator.getRandom().split();
     undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
-    lossReports = new LossReports(cluster, dataLosses);
-    operator = new Operator(cluster, faults.counters(), lossReports);
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);
+    lossReports = new LossReports(cluster, dataLosses, health);
+    operator = new Operator(cluster, faults.counters(), lossReports);
     clocks = new ClockHistory(cluster, health, dataLosses, countsDowntime);
     dataLosses.setClockRollbackListener(clocks::recordOldDisk);
     hostFaults = new HostFaults(cluster, undos, faults.counters());

@@ -11,16 +11,18 @@ import java.util.List;
 final class LossReports {
   private final SimulatedCluster cluster;
   private final DataLossLog dataLosses;
+  private final HealthHistory health;
   private long lastWarningNanos = -1;
 
-  LossReports(SimulatedCluster cluster, DataLossLog dataLosses) {
+  LossReports(SimulatedCluster cluster, DataLossLog dataLosses, HealthHistory health) {
+    this.health = health;
     this.dataLosses = dataLosses;
     this.cluster = cluster;
   }
 
   /**
    * One node at most loses data at a time, so {@code DATA_LOSS} is always false. A warning of a
-   * possible loss must name a node that has lost data or been cloned.
+   * possible loss must name a node that was cloned or looks rolled back.
    */
   void checkReports() {
     for (SimulatedHost host : cluster.getHosts()) {
@@ -41,7 +43,7 @@ final class LossReports {
     for (SimulatedHost host : cluster.getHostsAndClones()) {
       List<DataLoss> warnings =
           host.isRunning() ? getRecords(host).listPossibleLosses() : List.of();
-      if (!warnings.stream().flatMap(it -> it.nodes().stream()).allMatch(this::hasLostData)) {
+      if (!warnings.stream().flatMap(it -> it.nodes().stream()).allMatch(this::mayBeNamed)) {
         failRun(host, "POSSIBLE_DATA_LOSS", warnings);
       } else if (!warnings.isEmpty()) {
         lastWarningNanos = cluster.getSimulator().getNanos();
@@ -49,11 +51,17 @@ final class LossReports {
     }
   }
 
-  private boolean hasLostData(NodeId node) {
+  private boolean mayBeNamed(NodeId node) {
     return cluster.getHostsAndClones().stream()
         .filter(host -> host.getId().equals(node))
-        .anyMatch(
-            host -> dataLosses.getLastLossNanos(host) >= 0 || !cluster.getHosts().contains(host));
+        .anyMatch(host -> !cluster.getHosts().contains(host) || mayLookRolledBack(host));
+  }
+
+  /** An erased disk needs a peer's old disk (ME-89), or a ring change after its loss (ME-91). */
+  private boolean mayLookRolledBack(SimulatedHost host) {
+    long lossNanos = dataLosses.getFirstLossNanos(host);
+    return lossNanos >= 0
+        && (dataLosses.hasHadRollback() || health.getPlacementsUnchangedSinceNanos() >= lossNanos);
   }
 
   private void failRun(SimulatedHost host, String code, List<DataLoss> losses) {

@@ -121,9 +121,22 @@ class DowntimeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backwardStepOfAllWallClocksRevivesNoValueWhoseAgeIsMeasured(boolean cutsPower) {
+    checkBackwardStep(TTL_SECONDS + MAX_AGE_ERROR_SECONDS, cutsPower);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-43: wall time is set back before a measured age has reached the TTL",
+      withExceptions = AssertionError.class)
+  void backwardStepOfAllWallClocksRevivesNoValueThatHasJustExpired() {
+    checkBackwardStep(TTL_SECONDS, /* cutsPower= */ false);
+    checkBackwardStep(TTL_SECONDS, /* cutsPower= */ true);
+  }
+
+  private void checkBackwardStep(int ageSeconds, boolean cutsPower) {
     startCluster(true, 600_000);
     writeValue();
-    cluster.runFor(Duration.ofSeconds(TTL_SECONDS + MAX_AGE_ERROR_SECONDS));
+    cluster.runFor(Duration.ofSeconds(ageSeconds));
     assertThat(readValues()).isEmpty();
 
     if (cutsPower) {

@@ -57,6 +57,32 @@ class LaggingStampTest extends SingleKeyScenario {
     waitUntilCollected(replicas);
   }
 
+  @Test
+  void readsSucceedWhileThePairRejoins() {
+    checkReadsDuringRejoin(/* skewMs= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "VE-94: the jump of the pair's stamp clocks restarts their catch-up",
+      withExceptions = AssertionError.class)
+  void readsSucceedWhileThePairRejoinsUnderSlowClocks() {
+    checkReadsDuringRejoin(-HOUR_MS);
+  }
+
+  private void checkReadsDuringRejoin(long skewMs) {
+    restartInIsolation(pair, skewMs);
+    putSequence(first, 1, TTL_SECONDS).getResult();
+    healFaults();
+
+    for (int readIndex = 0; readIndex < 40; readIndex++) {
+      assertThat(cluster.waitForResponse(cluster.submitRead(third, KEY, false)).getErrorCode())
+          .as("readIndex=%d", readIndex)
+          .isNull();
+      fixture.runSeconds(0.25);
+    }
+  }
+
   /** The other hosts have rebooted too, so the fallback that is cut off has the only true clock. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

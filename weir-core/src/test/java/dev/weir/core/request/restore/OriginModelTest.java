@@ -34,12 +34,15 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Three clusters write one key, and restore each other's backups. Writers move between them, retry
  * there and restart their sequences. The oracle uses only the identities of the writes and real
  * time.
+ *
+ * <p>With unequal stamp clocks only the writer without a TTL takes part, since the periods of the
+ * others depend on the clocks (BK-86).
  */
 @Execution(ExecutionMode.CONCURRENT)
 class OriginModelTest {
   private static final long FIRST_SEED = Long.getLong("restore.firstSeed", 0);
   private static final long GRACE_MS = 60_000;
-
+  private static final long DAY_MS = 86_400_000;
   private static final int STEP_COUNT = 60;
 
   /** The first writer restarts its sequence after a pause of {@link #RESTART_PAUSE_MS}. */
@@ -53,16 +56,17 @@ class OriginModelTest {
   private record Backup(BackupSource source, KeyState state, BitSet knownWrites) {}
 
   @ParameterizedTest
-  @CsvSource({"6000, false", "2000, true"})
-  void clustersShowExactlyTheLiveWritesThatNoKnownWriteReplaced(int seedCount, boolean losesData) {
+  @CsvSource({"6000, false, false", "2000, true, false", "2000, false, true", "1000, true, true"})
+  void clustersShowExactlyTheLiveWritesThatNoKnownWriteReplaced(
+      int seedCount, boolean losesData, boolean hasUnequalClocks) {
     LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
         .parallel()
-        .forEach(seed -> runSeed(seed, losesData));
+        .forEach(seed -> runSeed(seed, losesData, hasUnequalClocks));
   }
 
-  private static void runSeed(long seed, boolean losesData) {
+  private static void runSeed(long seed, boolean losesData, boolean hasUnequalClocks) {
     try {
-      new History(seed, losesData).runSteps();
+      new History(seed, losesData, hasUnequalClocks).runSteps();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed=" + seed, e);
     }
@@ -71,6 +75,7 @@ class OriginModelTest {
   private static final class History {
     final SplittableRandom random;
     final boolean losesData;
+    final boolean hasUnequalClocks;
     final Write[] writes = new Write[STEP_COUNT + 1];
     final List<Backup> backups = new ArrayList<>();
     final long[] sequences = new long[WRITER_TTLS_MS.length];
@@ -79,8 +84,9 @@ class OriginModelTest {
     long lastRestartingWriteMs;
     int generation;
 
-    History(long seed, boolean losesData) {
+    History(long seed, boolean losesData, boolean hasUnequalClocks) {
       this.losesData = losesData;
+      this.hasUnequalClocks = hasUnequalClocks;
       random = new SplittableRandom(seed);
     }
 
@@ -90,7 +96,7 @@ class OriginModelTest {
         Cluster cluster = clusters.get(random.nextInt(3));
         long outageMs = random.nextInt(20) == 0 ? random.nextInt(400_000) : 0;
         wallMs += outageMs + 1 + random.nextInt(random.nextInt(3) == 0 ? 100_000 : 5_000);
-
+        cluster.offsetMs -= hasUnequalClocks ? outageMs : 0;
         if (losesData && step % 20 == 19) {
           cluster.loseData(backups.get(random.nextInt(step)));
         }
@@ -111,7 +117,7 @@ class OriginModelTest {
     }
 
     Version createVersion(ClusterOrigin generatedOrigin) {
-      int actorIndex = random.nextInt(6);
+      int actorIndex = random.nextInt(hasUnequalClocks ? 2 : 0, 6);
       boolean isWriter = actorIndex < sequences.length;
       writeCount++;
       if (actorIndex == 0) {
@@ -146,6 +152,10 @@ class OriginModelTest {
 
     final class Cluster {
       final long id;
+      long offsetMs = hasUnequalClocks && random.nextInt(3) == 0 ? -DAY_MS : 0;
+
+      /** The sum of the clock's jumps, which no measured age includes. */
+      long skippedMs;
 
       ClusterOrigin generatedOrigin = ClusterOrigin.LOCAL;
       KeyState state = KeyState.EMPTY;
@@ -156,15 +166,15 @@ class OriginModelTest {
       }
 
       WriteTime getTime() {
-        return new WriteTime(wallMs, wallMs - 3_000, wallMs);
+        return new WriteTime(wallMs + offsetMs, wallMs + offsetMs - 3_000, wallMs);
       }
 
       void writeVersion(Version unstamped, boolean hasContext) {
-        long watermarkMs = getTime().horizonMs();
+        long watermarkMs = getTime().horizonMs() - skippedMs;
         if (random.nextBoolean()) {
           state = state.collect(watermarkMs);
         }
-        Version version = unstamped.withStamp(getTime().stampMs(), watermarkMs);
+        Version version = unstamped.withStamp(getTime().stampMs(), getTime().horizonMs());
         VersionVector context =
             hasContext
                 ? ReadContext.createContext(
@@ -191,7 +201,7 @@ class OriginModelTest {
 
       Backup createBackup() {
         return new Backup(
-            new BackupSource(id, wallMs, /* stampOffsetMs= */ 0),
+            new BackupSource(id, wallMs, offsetMs),
             state,
             (BitSet) knownWrites.clone());
       }
@@ -207,6 +217,10 @@ class OriginModelTest {
       }
 
       KeyState restoreBackup(KeyState current, Backup backup) {
+        long jumpMs =
+            Math.max(0, backup.source.getMinStampMs(backup.state, wallMs) - getTime().stampMs());
+        offsetMs += jumpMs;
+        skippedMs += jumpMs;
         var rule = new RestoreRule(createImport(backup), PinnedLosses.NONE);
         KeyState merged =
             WriteRule.mergeUnchecked(current, rule.createDelta(backup.state, current));

@@ -1295,6 +1295,12 @@ class RestoreRuleTest {
   }
 
   @Test
+  @ExpectedToFail("BK-86: as above, if the cluster whose clock lags is the target")
+  void deletedSequenceReplacesRestoredOneOfClusterThatIsAheadByMoreThanItsTtl() {
+    deletedSequenceReplacesLowerOneOfClusterThatIsAhead(1, /* isFailback= */ false);
+  }
+
+  @Test
   void restartFollowsExpiredVersionWhoseOriginDotWasCollected() {
     var origin = new Cluster(3, BEHIND.offsetMs());
     KeyState backup =

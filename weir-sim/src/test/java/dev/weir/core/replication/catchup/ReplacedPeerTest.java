@@ -74,6 +74,27 @@ class ReplacedPeerTest {
   @ParameterizedTest
   @ValueSource(longs = {0, -3_600_000})
   void returnOfAnOldDiskAfterAllWereReplacedIsNoLoss(long clockSkewMs) {
+    replaceDiskAndConverge(witness, replaceAllDisks(clockSkewMs));
+
+    assertThat(listLosses()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3_600_000})
+  void returnOfAnOldDiskResetsNoOtherReplica(long clockSkewMs) {
+    DiskImage oldDisk = replaceAllDisks(clockSkewMs);
+    witness.cutPower();
+    witness.replaceDisk(oldDisk);
+    witness.start();
+
+    for (int seconds = 0; seconds < 20; seconds++) {
+      runSeconds(1);
+      assertThat(getCatchUp(original).countPartitionsNotCaughtUp()).isZero();
+    }
+  }
+
+  /** Returns the first disk of the witness. */
+  private DiskImage replaceAllDisks(long clockSkewMs) {
     original.crash();
     restartAndConverge(original);
     witness.cutPower();
@@ -83,10 +104,7 @@ class ReplacedPeerTest {
     original.setClockSkewMs(clockSkewMs);
     replaceDiskAndConverge(original, new DiskImage());
     original.setClockSkewMs(0);
-
-    replaceDiskAndConverge(witness, oldDisk);
-
-    assertThat(listLosses()).isEmpty();
+    return oldDisk;
   }
 
   /** The new disk catches up from the original, which stands in for the clone. */
