@@ -23,7 +23,7 @@ The first five follow from the contract's rules, but its list of costs does not 
 | Quorum reads fail for 5 s when a pair rejoins under slow wall clocks. | No or 2 s of failures | [VE-94](bugs/VE-94.md) |
 | A catch-up stalls after a readmission in 12 of 12 timings. | 8 of 12 | [ME-90](bugs/ME-90.md) |
 
-The clock's journal says that two outages can expire a cursor needlessly. That did not occur in 16 histories, of which `RepeatedOutageTest` keeps three.
+The clock's journal says that two outages can expire a cursor needlessly. That did not occur in 14 histories, of which `RepeatedOutageTest` keeps three.
 
 Four changes belong to other decisions, and the changelog states them. The upgrade is not rolling, and an incomplete backup of an earlier release cannot be resumed. A client whose link is too slow sheds, and older clients use coordinators.
 
@@ -52,7 +52,7 @@ Four changes belong to other decisions, and the changelog states them. The upgra
 
 ## Planted errors
 
-Each error was planted in a copy of the production code. The random simulation ran up to 100 seeds of a fitting profile, or of all profiles for the first two rows.
+Each error was planted in a copy of the production code. The random simulation ran 60 to 100 seeds of each fitting profile. The first two rows used all profiles.
 
 | Error | Random simulation | Directed test, where one was run |
 |---|---|---|
@@ -63,7 +63,7 @@ Each error was planted in a copy of the production code. The random simulation r
 | The stamp clock alone hides a value. | Found in seed 12 of `WRONG_DOWNTIMES` | `DowntimeTest` fails. |
 | Every write is unconfirmed. | Found in seed 59 | |
 | No downtime is counted. | Found in seed 59, once power losses lasted longer | `DowntimeTest` fails. |
-| No write is unconfirmed. | MUTANT1 | `LaggingStampTest` fails. |
+| No write is unconfirmed. | **Missed** in 160 seeds of two profiles | `LaggingStampTest` fails. |
 | An observed removal ignores the stamps. | **Missed** in 100 seeds | `WriteRuleTest` fails. |
 | A replay ignores refusal records. | Not applicable | `ReplayTest` and `WritePathTest` fail. |
 

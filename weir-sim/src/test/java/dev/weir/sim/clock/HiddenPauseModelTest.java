@@ -118,7 +118,8 @@ class HiddenPauseModelTest {
       String key = "key" + writes.size();
       var request = new WriteRequest(Key.of(key), new byte[1], new byte[1], 1, null, TTL_SECONDS);
       SimulatedHost coordinator = coordinators.get(random.nextInt(coordinators.size()));
-      writes.add(new Write(key, getNowMs(), totalPauseMs, cluster.submitWrite(coordinator, request)));
+      writes.add(
+          new Write(key, getNowMs(), totalPauseMs, cluster.submitWrite(coordinator, request)));
       cluster.runFor(Duration.ofMillis(1L << random.nextInt(13)));
     }
   }

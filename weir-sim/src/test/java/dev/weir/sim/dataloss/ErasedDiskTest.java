@@ -31,7 +31,11 @@ class ErasedDiskTest {
   private static void checkEachNode(Duration eraseDelay) {
     for (int nodeIndex = NODE_COUNT - 1; nodeIndex >= 0; nodeIndex--) {
       SimulatedCluster cluster =
-          SimulatedCluster.builder().seed(nodeIndex).nodeCount(NODE_COUNT).partitionCount(16).build();
+          SimulatedCluster.builder()
+              .seed(nodeIndex)
+              .nodeCount(NODE_COUNT)
+              .partitionCount(16)
+              .build();
       cluster.runFor(Duration.ofSeconds(5));
       SimulatedHost added = cluster.addHost();
       cluster.runFor(Duration.ofSeconds(3));

@@ -201,9 +201,7 @@ class OriginModelTest {
 
       Backup createBackup() {
         return new Backup(
-            new BackupSource(id, wallMs, offsetMs),
-            state,
-            (BitSet) knownWrites.clone());
+            new BackupSource(id, wallMs, offsetMs), state, (BitSet) knownWrites.clone());
       }
 
       void restoreBackups(Backup first, Backup second) {
