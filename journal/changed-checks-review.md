@@ -1,6 +1,6 @@
 # Changed checks: the independent review
 
-A reviewer that wrote none of the code compared the checks of release 0.4.1 (5397ad92) with those at 830b3b54. It read the lists `changed-checks-*.md` and the diffs.
+A reviewer that wrote none of the code compared the checks of release 0.4.1 (5397ad92) with those at a7b7b8e6. It read the lists `changed-checks-*.md` and the diffs.
 All verdicts are model-labelled. It ran only simulator and unit tests, and no real processes.
 
 A change is *sound* if its mechanism is gone and its promise is still tested, or if [the contract](merge-rule.md) withdraws that promise.
@@ -19,7 +19,7 @@ The first five follow from the contract's rules, but its list of costs does not 
 | Two clusters with unequal clocks keep a replaced value or replace a restart. The design advanced the clock at the upgrade and the code does not, so every upgraded cluster with an earlier outage has such a clock. | Mostly right | [BK-86](bugs/BK-86.md), six expected failures |
 | After a rollback that repeats stamps, a standby skips a new write without a writer. | Kept | [BK-84](bugs/BK-84.md) |
 | A saved context of 0.2.0 can let a replaced restart return. | Impossible | [VE-93](bugs/VE-93.md) |
-| An erased disk can raise `POSSIBLE_DATA_LOSS`, which expires cursors and backup chains. The contract allows that only for a rollback or a clone. | No report | [ME-91](bugs/ME-91.md) |
+| An erased or corrupt disk can raise `POSSIBLE_DATA_LOSS`, which expires cursors and backup chains. The contract allows that only for a rollback or a clone. | No report | [ME-91](bugs/ME-91.md). [The oracle](oracle.md#wrong-guesses) met corruption in 1 of 3,550 seeds. |
 | Quorum reads fail for 5 s when a pair rejoins under slow wall clocks. | No or 2 s of failures | [VE-94](bugs/VE-94.md) |
 | A catch-up stalls after a readmission in 12 of 12 timings. | 8 of 12 | [ME-90](bugs/ME-90.md) |
 
@@ -33,7 +33,7 @@ Four changes belong to other decisions, and the changelog states them. The upgra
 |---|---|---|
 | `KeyOracle` and its rules | Sound, and mostly stricter | Its judgements use requests, answers and injected faults, and no node's state. It copies documented constants: the rounding of a period, the 2 s offset and the slower rate. It accepts the first five rows above, which are wider than the stated costs. `checkDelivered` had no planted error, and now has one. |
 | `ClockHistory` | Sound, with little evidence | It has no unit test, so only [planted errors](#planted-errors) show that its bounds are tight. `CLOCK_JUMP`, `FAST_CLOCKS_AT_READ`, `OLD_DIRECTORY` and `PURGE` were needed in none of the 300 seeds of CI. |
-| `FeedConsumer` and `LossReports` | **Too loose; narrowed** | The node's own warning excused an expired cursor, and any earlier loss of data excused that warning. That hid ME-91. It now needs a clone, a rollback, or the ring change of ME-91. It still cannot tell a late revelation from a timely one, which only `ChangeFeedTest` and `LateRollbackTest` check. |
+| `FeedConsumer` and `LossReports` | **Too loose; narrowed** | The node's own warning excused an expired cursor, and any earlier loss of data excused that warning. That hid ME-91. It now needs a clone, a rollback, corruption, or the ring change of ME-91. It still cannot tell a late revelation from a timely one, which only `ChangeFeedTest` and `LateRollbackTest` check. |
 | `tools/promise-check` | Sound | It is stricter on periods. Its three looser checks follow from the rules for retries and for hiding. |
 | `weir bench` | Sound, but **unlisted** | The history checker is unchanged. The read-back no longer counts for promise 5, and still fails promise 1 if a key stays unreadable. `benchmarks/fleet` reads back only a sample, as its README says. Above 256 partitions, a slow partition is averaged with its group, which no verdict uses. |
 | The guarantees | **Four statements restored** | The page had dropped the overlapping read after `SUPERSEDED`, the order of a writer's contexts, the dry run's refusal and any number of resumed nodes. No decision withdrew them. |
@@ -67,4 +67,4 @@ Each error was planted in a copy of the production code. The random simulation r
 | An observed removal ignores the stamps. | **Missed** in 100 seeds | `WriteRuleTest` fails. |
 | A replay ignores refusal records. | Not applicable | `ReplayTest` and `WritePathTest` fail. |
 
-So the random simulation is weak on the rarer clock rules, and the directed tests must stay.
+So the random simulation is weak on the rarer clock rules, and the directed tests must stay. [Its author's planted errors](oracle.md#planted-errors) agree: five remain undetected, and a missing unconfirmed flag took 97 seeds.
