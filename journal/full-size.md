@@ -100,3 +100,78 @@ Percent of one core on the median machine. The rest is idle.
 
 Two questions needed separate machines. On 24 servers: does `benchmarks/fleet` work over a real network, and which compiler options suit a 2-core node that starts under load?
 On 120: which promises are still missed, and what do the slow machines now spend their time on?
+
+**44537101 keeps all five measured promises with sharded clients, and still breaks promises 3 and 4 with default ones.** Beside 0.4.1 on the same machines, a default client's
+writes gain little, and a node's CPU time is unchanged. No run lost a write or gave a wrong answer.
+
+### Method
+
+`benchmarks/fleet machine` ran `fault:default`, `fault:sharded` and `reboot:sharded` in turn on 120 servers and 20 generators like those above, and then `fault:default` with 0.4.1
+on a new cluster on the same machines. **Each case is one run.** The first of each cluster began 50 s after its JVMs started, so its nodes were not fully warm. The median server lost 0.06 cores to steal time and the worst 1.1,
+which is less than in the runs above. Each read-back lasted 10 s, and covered 3.6 to 7.3 million keys. 0.4.1's could not be bounded, and was ended.
+
+The limit with sharded clients was a median of 6.7 ms and a p99 of 13.9. The unsharded probe had a median of 14.8 ms, and a p99 of 1.7 s, which is no usable limit. Its warm-up of 5 s was probably too short
+for 120 blocking connects, and is now 20 s. Four generators were ended during the reboot's check and have no results, so each run now leaves them 25 s more.
+
+### Requests
+
+| In the fault | 0.4.1, default | Default | Sharded | Sharded, a zone down |
+|---|---|---|---|---|
+| All generators: write p50; p99, ms | 19.5; 162 | 16.8; **148** | 6.4; **22** | 9.7; 93 |
+| That p99 before the fault | 120 | 88 | 21 | 26 |
+| That p99 while healing | 133 | 97 | 23 | 79 |
+| Quiet generators (their number): write p50; p99 | 16.2; 54 (12) | 16.3; **48** (19) | 6.3; **19.7** (17) | 9.5; 94 (14) |
+| Their read p99 | 137 | **78** | 24 | 251 |
+| Accepted, % | 99.999 | 99.985 | 99.999 | 99.999 |
+| Slowest result of the whole run, ms | 1,907 | 1,916 | 1,907 | 1,913 |
+| Server CPU per write, µs: before; in the fault | 173; 197 | 166; 209 | 167; 198 | 139; 141 |
+| Generator CPU per write, µs | 42 | 44 | 39 | 44 |
+| Client bytes per write | 3,501 | 946 | 938 | 927 |
+
+The sharded run's baseline overlaps a full repair, whose scans are in its 167 µs.
+
+### Healing
+
+Seconds until a node had all earlier writes. The load ended after 62 s, and the observation after 92. The limit is about 0.5 s, as above.
+
+| Case | Half | 90% | Last | Nodes over 60 s |
+|---|---|---|---|---|
+| 0.4.1: triple fault, default clients | 8 | Over 92 | Over 92 | 31 |
+| Triple fault, default clients | 2 | 24 | **Over 92** | 11 |
+| Triple fault, sharded | 2 | 8 | 28 | 0 |
+| A zone reboots after 60 s, sharded | 47 | 78 | **Over 92** | 37 |
+
+### Machines
+
+Percent of one core on the median machine.
+
+| Server, 2 cores | 0.4.1, default, fault | Default, fault | Sharded, fault | After the reboot (90th percentile) |
+|---|---|---|---|---|
+| Event loop (of which kernel) | 35 (8) | 36 (7) | 31 (6) | 40 (46) |
+| Log thread | 6 | 6 | 7 | 5 (6) |
+| Scans and other storage threads | 16 | 18 | 23 | 25 (32) |
+| Compilers and collector | 7 | 7 | 3 | 11 (75) |
+| Network: tunnels and kernel outside Weir | 47 | 45 | 34 | 35 (43) |
+| Steal time | 8 | 6 | 6 | 12 (26) |
+| Idle | 75 | 78 | 89 | 50 |
+| The loop waits for a core | 17 | 17 | 11 | 28 (38) |
+| Socket writes/s; syncs/s | 2,588; 425 | 2,592; 427 | 1,560; 443 | 1,551; 345 |
+| **Generator, 4 cores:** its process; the network | 81; 108 | 85; 112 | 76; 85 | 86; 71 |
+
+### Why the last ones were last
+
+1. **A node at half speed still never catches up with default clients.** `n1` lost 0.9 cores. Its loop ran 36% of the time and waited for a core 51%, in about 70 passes and 30 to 50 syncs a second.
+   It took 9,000 of its 10,000 copies/s, pulled 0.4 MB/s, and its lag rose by a second every second. Live copies use all that its loop gets, so cheaper pages alone cannot help:
+   it must give up live copies, reads and rebuilds, and take them in bulk. With sharded clients, which send 40% fewer packets, such nodes kept up.
+2. **One generator sets the merged p99.** It lost half of its CPU time and had 432 ms. The other 19 had 34 to 76 ms.
+3. **Wrong guess: that sending costs by the byte.** A quarter of the bytes left the network's CPU time where it was, on servers and generators, because the number of packets is unchanged.
+   These tunnels have packets of up to 60,000 bytes. The cost follows socket writes: 45% of a core at 2,600 a second, and 34% at 1,560.
+4. **The loop costs 31 to 36 µs per copy at the fleet's rate, and 13 at five times that rate** (on the 24 servers). Most of it is therefore the cost of a pass with cold caches, and not of a record, so batching records did not lower it.
+5. **Rebooted nodes compile.** The compilers of the rebooted zone took two thirds of a core for the first 25 s, and those nodes received 5 to 7 MB/s. [Options did not help](compiler-time.md).
+6. **With a zone down, the quorum hides nothing,** so each pause of a slow node reaches writes and reads: a p99 of 93 and 251 ms.
+7. The node with the slow disk was the last of the sharded run. On the 24 servers it pulled 4 to 9 MB/s for 19 s, and its peers' lag stayed high until it had finished.
+
+### On 24 servers
+
+At b4ab2af0, with the mixed compiler options of [compiler-time.md](compiler-time.md), all five promises held. Default clients had a fault p99 of 40 ms beside a limit of 28, and the last node healed after 29 s.
+Sharded clients had a p99 of 14, 17, 23, 46 and 91 ms at 1, 1.5, 2, 3 and 4 times the fleet's rate, for 156, 129, 113, 88 and 75 µs per write. At 5 times, the generators shed 2.9% of the writes, some because their own event loop was saturated.

@@ -56,3 +56,15 @@ on a machine whose other cores were busy.
 | Write p99, ms | 14, 9.7, 10 | 17, 6.7, 10 |
 
 On loopback, where bytes are nearly free, the servers' cost is unchanged within the noise, and the client pays about 4 µs. Writes through a coordinator are not compressed.
+
+## What it costs
+
+That first run was too noisy, and later ones are less kind.
+
+- Decompression takes 2.6 µs per copy in a running node, twice the figure above. That is [8% of a node](batched-store-path.md#where-the-time-goes) at the fleet's rate, and 26% of a saturated event loop.
+- The peak on loopback fell from 133,000 to 97,000 writes/s between two builds that differ in compression and a few other changes.
+- [On 120 machines](full-size.md#after-batches-compression-shedding-and-pages), client bytes fell from 3,501 to 946, but the network's CPU time did not fall, because it follows packets there.
+
+Compression stays on, because bytes between zones cost money, and links with packets of 1,500 bytes were not measured. But it meets its target at the expense of the CPU targets.
+The estimate against keeping the small form in the log assumed a check on arrival. Without that check, the loop never decompresses, and overwritten values are never decompressed at all. That design needs a rule for bytes
+that turn out to be unreadable, and is the next one to try.

@@ -15,14 +15,14 @@ SCENARIOS = ("fault", "reboot", "steps")
 
 # The floor: the time for the probe's servers to start, and each client's warm-up and measurement.
 PROBE_START_SECONDS = 8
-PROBE_WARMUP_SECONDS = 5
+PROBE_WARMUP_SECONDS = 20
 PROBE_SECONDS = 12
 PROBE_SLOT_SECONDS = PROBE_WARMUP_SECONDS + PROBE_SECONDS + 4
 PROBE_MODES = ("sharded", "unsharded")
 FORMATION_SECONDS = 35
 GENERATOR_START_SECONDS = 15
 # For the end of the checks, and for saving the results.
-GENERATOR_END_SECONDS = 20
+GENERATOR_END_SECONDS = 45
 STEP_FACTORS = (1.5, 2, 3, 4, 5)
 # The independent check loads the nodes, so it starts after the measured phase `healing`.
 HEALING_SECONDS = 25
