@@ -52,9 +52,25 @@ The contract calls the retry a new write, so the read is right, and the removal 
 | 800000087 | The simulated store's range reads ignored the age of an unconfirmed copy. The real store did not. | 6 in 1,000 |
 | 800100449 | A restart began at the end of the latest time bucket, so quick reboots put the clock 3 s ahead of right wall clocks. | 1 in 3,000 |
 | 110452 | The open remainder of [VE-57](bugs/VE-57.md): three of a write's four witnesses had full disks, and the fifth holder was healthy but no witness. The oracle does not excuse it. | 1 in all runs |
-| 900130107 | The open [FE-28](bugs/FE-28.md), by its trace: a rollback by 0.6 s, another erased disk, and a consumer that paused across both. It is not excused either. | 1 in all runs |
+| 900130107, 900140207 | The open [FE-28](bugs/FE-28.md), by its trace: a rollback by 0.6 s, another erased disk, and a consumer that paused across both. It is not excused either. | 2 in 1,750 with consumers |
+| 1000140238 | [VE-97](bugs/VE-97.md), open | 1 in all runs |
 
 The seeds are those of the commits on which they failed.
+
+## Runs
+
+Each run has new seeds of all families: the plain ones, a quarter as many each with restarts, consumers and tiny limits, and a fortieth of `FENCES`.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 5e86d572 | 3,550 | 800100449; 100693, an error of the oracle |
+| 693363bb | 3,550 | 110452 |
+| da00d3c8 | 1,775 | None |
+| 0f350529 | 1,775 | 900130107 |
+| 5f64a5a0 | 1,775 | 900140207, 1000140238 |
+
+No answer needed `PURGE` or `SLOW_CLOCKS_AT_WRITE` in the last four runs, so only `KeyOracleTest` exercises them there.
+`tools/promise-check/check.py --rate 200 --generators 1 --seed 1` passed all its checks on real processes at 3ab40bb1, with 117,000 answered client writes.
 
 ## Planted errors
 
