@@ -1,0 +1,105 @@
+# One replication stream
+
+## Problem
+
+A missed write cost more than a live one, so a node that fell behind stayed behind. Release 0.4.1 had separate paths for handoff, the exchange, syncs, transfer targets and backfills.
+
+- Each hint was scanned, offered to three owners, looked up by each, and looked up again for its removal.
+- Only stored runs with their values moved in bulk. Listings, unflushed keys and overwritten keys were encoded, compared and sent uncompressed on the event loops, 256 to a round trip.
+
+The invariant to reach: catching up costs at most a quarter of a live write per key, and nearly none of it on the event loop.
+
+## Design
+
+There is one operation, the sync. It reads the source's position, streams the pages of the time buckets that changed after its cursor and that differ, syncs the disk, and stores the position as its cursor.
+The [reference](../weir-core/README.md#repair) describes it.
+
+| Former path | Now |
+|---|---|
+| `Handoff`: new keys, scans, deferral, `QuorumProgress`, holders of spare copies | `Deliveries` asks the owner to sync from the holder, and compares two cursors. |
+| `TargetDelivery`'s scan, and the backfill's offers | The same request |
+| The exchange's pull of single buckets, and its record of them | A sync, and the cursor |
+| `RunPuller`, the listing with predicted values, the fetch by key | `PagePuller`, with one request and one page format |
+| `removeIfUnchanged` for every hint | `removeRun` subtracts a run's terms from the tree. Only keys outside runs are removed singly. |
+
+### Which cursor
+
+| Option | For | Against |
+|---|---|---|
+| The change log's position, stored durably with the data | It has arrival order and detects rollbacks. | It interleaves all partitions, and expires after an hour. After an outage it also lists all that the node has received since its return, and the second source repeats everything, so the trees would still have to select. Runs and rows would need positions. |
+| **The tree's change sequence, in memory** | Each bucket already records its last change. The cursor and the digests select together, at any age. Nothing new is stored, so no rollback can leave a false cursor. | A restart lists a holder's hints again. A bucket is listed whole. `OverwriteLog` stays. |
+
+A source that resumes a memory snapshot repeats its sequences under the same tree id. It cannot keep a TCP connection, so a handshake voids the cursors of that peer.
+
+### Confirming hints
+
+| Option | Result |
+|---|---|
+| Ship each run to all three owners | Two of them decode keys that they have. |
+| Prove that a replica stored a spare copy, and that the others have synced from it | It needs the identity of that replica's disk, and is lost at a restart of the holder. |
+| **An ordinary sync with the holder as the source** | In an outage one holder gets all writes of a partition, so its buckets equal the owner's and nothing is listed. Other buckets move as metadata. A former replica is confirmed by digests too. |
+
+`model/handoff.pml` was written first. It holds in 3.0 and 3.9 million states, and all seven mutants fail. Reading the code later found a case that it does not cover:
+a cursor that was set between the loss of a partition and the saving of that view outlived the deletion of the data. Regaining a partition now discards its cursors.
+
+### Pages
+
+A page is opaque to the event loop. Its rows are compressed with the codec of runs, and stored value blocks are copied unchanged. Other values are compressed at the source in blocks of one expiry window, which the receiver stores as they are.
+
+- **Request and reply, not a push.** The source stays stateless and needs no lease. The next page is requested when one arrives, and credits return when its keys are durable.
+- **Values or metadata first** follows from the buckets' counts. A count alone is wrong for a stale source, whose old buckets have versions that the puller has replaced. The puller therefore subtracts its own surplus in later buckets.
+- A stream stops asking for values after a page of which under an eighth was missing. Without that, a suspended pull fetched all 65,536 keys of a test again.
+- **Equal entries** are found by seeking in the local runs that overlap their stamps. A plain merge join would read a whole merged run for a sparse page.
+- Fewer than 64 absent keys go through the log, because a run has a directory, a filter and a later merge.
+
+## Cost per key
+
+`PageBenchmark`, 480,000 reports of 1 KB that compress to 269 bytes, second round, in µs of CPU time. It is one run on a host with a load of 110 on 32 cores, so compare the rows only with each other.
+
+| Step | Total | Event loop |
+|---|---|---|
+| Live write and its flush, in the store alone | 10.6 | 4.5 |
+| Receiver: import from runs | 3.2 | 0.71 |
+| Receiver: import of unflushed keys | 4.7 | 1.2 |
+| Receiver: metadata of keys that it has | 1.5 | 0.06 |
+| Source: runs with values | 2.0 | 0.14 |
+| Source: metadata of runs | 1.1 | 0.10 |
+| Source: unflushed keys | 8.2 | 5.3 |
+| Holder: removal of runs | 0.67 | 0.07 |
+
+An import costs 30% of the store's part of a live write, and 16% of that on the event loop. A live copy also needs its socket, decoding and reply, which this does not count, and the import's later merges are not counted either.
+**Unflushed keys miss the invariant at the source**, where the scan of the state cache and the copy from the value cache belong to the loop. Their number is bounded by one flush and the latest states.
+
+## Clusters
+
+CLUSTER_RESULTS
+
+## Wrong guesses
+
+- **Cheaper keys alone changed nothing.** With pages, the short outage still took 45 s, and the receiver's page threads ran 0.2 s in the first 7 s. Counts bound it: 4 slots per source, 2 for a long pull, 4 runs at a time, 16 pages per import,
+  and windows that shrank above 4 MiB of unstored pages. With 16 slots, and listings at normal priority, the same build took 23 s.
+- **Hints that wait for catch-up starve** on a slow node, which always has another pull. A limit of 10 s fixed that, and then made the holders a second, slower source of every long backlog. They now wait for one other pull to finish.
+- **A round every 500 ms** for each partition of a cooled-down node is 770 syncs a second on 6 nodes, by calculation. Such rounds now come every 5 s.
+- Three clusters on one disk throttle each other through `scheduler.latency_limit_ms`. The runs of that attempt are not in the table.
+
+## Checks
+
+The random simulation enables `RUN_FAULT` in four of five seeds. Every key with one value can then be in a run, and a tenth of the steps merge a run, omit values, shorten a page, or decline an import or a removal.
+Crashes, rollbacks, full disks and corrupt keys come from its other faults. Two planted errors:
+
+| Error | Seeds 0 to 59 |
+|---|---|
+| A holder deletes hints whatever the cursors are. | Seed 2 fails: a write is on fewer than two disks. |
+| A sync skips a run that was merged during its pull. | None fails, because the second source and the exchange repair it. MUTANT_RESULT |
+
+The simulation runs the protocol in `weir-core`. `RunShippingTest` covers the page format, the import and the removal on the real store.
+
+## Not built
+
+1. **One request for all partitions of a source.** A sync takes about 40 tasks whatever it moves, and a restart runs 600 to 900 of them in code that is not compiled yet. That, and the compilers, now dominate a short outage.
+2. **Sockets on their own thread.** Frames of pages cost the loop little without TLS. TLS was not measured.
+3. **Unflushed keys off the source's loop.** A frozen generation can be read by any thread, so a source could checkpoint when a peer lacks much.
+4. `DisplacedHandoff`, `HeldHintScan` and the corrections of single keys still use `HintOffer`. A displaced process would need its own variant of six methods.
+5. The exchange keeps its own cursor for summaries, and the watermark its complete times. Both could become the sync's cursor.
+6. Expired history moves as single states, because a run needs a value segment.
+7. `SourceWindow`, `UnacknowledgedBytes`, `SourceSlots` and the scheduler's running bytes are four limits for one purpose.
