@@ -19,3 +19,4 @@
 | `RunShippingTest`, other cases | Ported to the new interface, with the same expectations. | |
 | `SourceSlotsTest` | Four long pulls run instead of two. | The constant changed after a measurement. |
 | `TimeScanTest`, `WritePathTest`, `RunShippingTest` | They hold or observe the page threads instead of the background readers. | Repair's listings and lookups moved to those threads. |
+| `SaturatedLoopTest.starvedNodesConvergeWithTwoThirdsOfEachPass` | **It is now expected to fail. This is a regression,** recorded under TI-3. | 1,983 of 11,300 keys are missing after 60 s. [The cause](replication-stream.md#starved-nodes) is known. |

@@ -72,12 +72,43 @@ An import costs 30% of the store's part of a live write, and 16% of that on the 
 
 ## Clusters
 
-CLUSTER_RESULTS
+Four nodes of 2 cores on tmpfs, with trained start-up caches, three clusters at a time on an otherwise idle machine. Each number is one run, in seconds from the restart to convergence.
+**All targets are missed.** The healing after the triple fault was not measured, and neither was the last change, which limits hints to one slot during a catch-up.
+
+| Case | Target | Before | Hints by cursor | Pages | Pages and 16 slots |
+|---|---|---|---|---|---|
+| 3 million missed keys, as in a 5-minute outage | 15 | 62 | 32 | | 33 |
+| 10 s of outage at 52,000 mixed writes/s | 10 | 64, 67 | | 28, 45, 45 | 22, 23, 25, 31, 38 |
+| The write p99 of that recovery, in ms | 40 | Over 1% refused | | 63, 103, not recorded | 113, 43, 688, 1,017, 159 |
+| Refill of 3.3 million keys | 6 | 29 | | | 28 |
+
+- The long outage gains because the hints go with the data: they took 25 s more. The write p99 is 10 to 11 ms in all three builds.
+- **Pages did not speed up the long outage or the refill,** which average 100,000 to 120,000 keys/s. In the refill the receiver's compilers use 18 s of CPU time, its loop 11 s, and imports and pages 9 s.
+  Bulk keys already moved as runs, and the loop's time includes the live writes.
+- The short outage is near saturation: its p99 is 210 to 920 ms before the restart, in every build. One run with 16 slots refused 15,000 writes, against 85,000 and 165,000 before.
+  The slots shorten the recovery and **may raise its p99**; the runs are too few to tell.
+
+### Starved nodes
+
+On 120 machines, a node at half speed never caught up: it took 9,000 of 10,000 live copies a second and pulled 0.4 MB/s, or 2 to 4 MB/s without writes.
+`SaturatedLoopTest` shows one cause. Within seconds every window is at 64 KiB, because a request waits several passes for the local store, and only the source's round trip counts as the baseline.
+A page then has 51 keys. The listings of hints share that window in arrival order, and find almost nothing.
+
+| Change, cumulative with the first | Keys of 11,300 that are missing after 60 s, with two thirds of each pass |
+|---|---|
+| None | 3,823 |
+| One slot for hints during a catch-up (**kept**; it also fixes the case with passes of 800 ms) | 1,983 |
+| No slot for hints | 379 |
+| A request is slow after 8 round trips instead of 4 | 368 |
+| A least window of 256 KiB | 670 |
+| The same, and an owner delays its answer by 5 s instead of 1 s | 111 |
+
+Release 0.4.1 passed this case, so it is **a regression**. The other changes affect slow disks and links, and were not tested there.
 
 ## Wrong guesses
 
 - **Cheaper keys alone changed nothing.** With pages, the short outage still took 45 s, and the receiver's page threads ran 0.2 s in the first 7 s. Counts bound it: 4 slots per source, 2 for a long pull, 4 runs at a time, 16 pages per import,
-  and windows that shrank above 4 MiB of unstored pages. With 16 slots, and listings at normal priority, the same build took 23 s.
+  and windows that shrank above 4 MiB of unstored pages. With 16 slots, and listings at normal priority, the same build took 23 s, but single runs vary by a factor of 1.7.
 - **Hints that wait for catch-up starve** on a slow node, which always has another pull. A limit of 10 s fixed that, and then made the holders a second, slower source of every long backlog. They now wait for one other pull to finish.
 - **A round every 500 ms** for each partition of a cooled-down node is 770 syncs a second on 6 nodes, by calculation. Such rounds now come every 5 s.
 - Three clusters on one disk throttle each other through `scheduler.latency_limit_ms`. The runs of that attempt are not in the table.
@@ -85,16 +116,18 @@ CLUSTER_RESULTS
 ## Checks
 
 The random simulation enables `RUN_FAULT` in four of five seeds. Every key with one value can then be in a run, and a tenth of the steps merge a run, omit values, shorten a page, or decline an import or a removal.
-Crashes, rollbacks, full disks and corrupt keys come from its other faults. Two planted errors:
+Crashes, rollbacks, full disks and corrupt keys come from its other faults. Seeds 0 to 119 pass. Two planted errors:
 
 | Error | Seeds 0 to 59 |
 |---|---|
 | A holder deletes hints whatever the cursors are. | Seed 2 fails: a write is on fewer than two disks. |
-| A sync skips a run that was merged during its pull. | None fails, because the second source and the exchange repair it. MUTANT_RESULT |
+| A sync skips a run that was merged during its pull. | None fails, and no test does. The error may be harmless, because a merged run has a new id, which the scan does not skip. |
 
 The simulation runs the protocol in `weir-core`. `RunShippingTest` covers the page format, the import and the removal on the real store.
 
 ## Not built
+
+First, a starved node must gain: its windows must ignore the delays of its own loop and serve missing keys before hints, and it must shed live copies and take them in bulk. Then:
 
 1. **One request for all partitions of a source.** A sync takes about 40 tasks whatever it moves, and a restart runs 600 to 900 of them in code that is not compiled yet. That, and the compilers, now dominate a short outage.
 2. **Sockets on their own thread.** Frames of pages cost the loop little without TLS. TLS was not measured.

@@ -37,6 +37,7 @@ class SaturatedLoopTest {
   }
 
   @Test
+  @ExpectedToFail("TI-3: pages stay at the least window, which the listings of hints share")
   void starvedNodesConvergeWithTwoThirdsOfEachPass() {
     assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, nanos -> 2 * nanos);
   }

@@ -288,18 +288,22 @@ public final class PartitionPuller {
                         context.loop(), () -> getSlotCount(key.priority(), isRecovery))));
   }
 
-  /** A node that has just started lacks CPU time, so its other pulls would delay the quorums. */
+  /**
+   * A node that has just started lacks CPU time, so its other pulls would delay the quorums. The
+   * pulls of recovery share a window, in which the listings of hints would delay missing keys.
+   */
   private int getSlotCount(int priority, boolean isRecovery) {
     if (priority == PullGoal.QUORUM_PRIORITY) {
       return RECOVERY_SLOT_COUNT;
     }
-    boolean isQuorumBlocked =
+    int maxPreemptingPriority = isRecovery ? priority - 1 : PullGoal.QUORUM_PRIORITY;
+    boolean isPreempted =
         slots.entrySet().stream()
             .anyMatch(
                 entry ->
-                    entry.getKey().priority() == PullGoal.QUORUM_PRIORITY
+                    entry.getKey().priority() <= maxPreemptingPriority
                         && entry.getValue().hasGrantedSlot());
-    if (isQuorumBlocked) {
+    if (isPreempted) {
       return 1;
     }
     return isRecovery ? RECOVERY_SLOT_COUNT : SLOT_COUNT;

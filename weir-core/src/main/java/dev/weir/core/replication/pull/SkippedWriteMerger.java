@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A caught-up replica repeats the check and stores the write, with its watermark fixed between
  * the two. A hint could arrive after the watermark has passed it, because this node has long
- * reported its time as delivered. Only during an upgrade does this node store the write itself.
+ * reported its time as delivered.
  *
  * <p>Thread ownership: the event loop.
  */
