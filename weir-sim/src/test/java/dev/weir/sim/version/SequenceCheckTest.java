@@ -1,6 +1,7 @@
 package dev.weir.sim.version;
 
 import static dev.weir.sim.RepairFixture.createWrite;
+import static dev.weir.sim.RepairFixture.GRACE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.request.coordinator.WriteRequest;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes with both a writer and a context. */
 class SequenceCheckTest extends SingleKeyScenario {
@@ -39,6 +42,23 @@ class SequenceCheckTest extends SingleKeyScenario {
     assertThat(writeKey(first, "other", 1, "other:1", readContext(first), 0).getResult())
         .isEqualTo(WriteOutcome.OK);
     assertReplicasHold("other:1");
+  }
+
+  /** VE-97: the clocks are stopped until they have counted the outage. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.02, 0.05, 0.1, 0.2})
+  void periodThatEndedInAnOutageRefusesNoWrite(double uptimeSeconds) {
+    writeKey(first, "other", 1, "other:1", null, 0).getResult();
+    byte[] context = readContext(first);
+    writeKey(first, "writer", 9, "writer:9", null, 1).getResult();
+    cluster.getHosts().forEach(SimulatedHost::cutPower);
+    fixture.runSeconds(GRACE_MS / 1000.0 + 20);
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.runSeconds(uptimeSeconds);
+
+    var response = writeKey(first, "writer", 1, "writer:1", context, 0);
+
+    assertThat(response.isSuccess() ? "" : response.getErrorMessage()).doesNotContain("replaced");
   }
 
   @Test
