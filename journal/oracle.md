@@ -53,7 +53,7 @@ The contract calls the retry a new write, so the read is right, and the removal 
 | 800100449 | A restart began at the end of the latest time bucket, so quick reboots put the clock 3 s ahead of right wall clocks. | 1 in 3,000 |
 | 110452 | The open remainder of [VE-57](bugs/VE-57.md): three of a write's four witnesses had full disks, and the fifth holder was healthy but no witness. The oracle does not excuse it. | 1 in all runs |
 | 900130107, 900140207 | The open [FE-28](bugs/FE-28.md), by its trace: a rollback by 0.6 s, another erased disk, and a consumer that paused across both. It is not excused either. | 2 in 1,750 with consumers |
-| 1000140238 | [VE-97](bugs/VE-97.md), open | 1 in all runs |
+| 1000140238 | [VE-97](bugs/VE-97.md), fixed since | 1 in all runs |
 
 The seeds are those of the commits on which they failed.
 

@@ -153,7 +153,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
 | [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | open |
 | [VE-94](VE-94.md) | Quorum reads fail for 5 s when two nodes rejoin after a reboot under slow wall clocks | open |
-| [VE-97](VE-97.md) | A sequence check runs with the stamp of a stopped clock | open |
+| [VE-97](VE-97.md) | A sequence check runs with the stamp of a stopped clock | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

@@ -1,7 +1,7 @@
 package dev.weir.sim.version;
 
-import static dev.weir.sim.RepairFixture.createWrite;
 import static dev.weir.sim.RepairFixture.GRACE_MS;
+import static dev.weir.sim.RepairFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.request.coordinator.WriteRequest;
@@ -47,7 +47,7 @@ class SequenceCheckTest extends SingleKeyScenario {
   /** VE-97: the clocks are stopped until they have counted the outage. */
   @ParameterizedTest
   @ValueSource(doubles = {0.02, 0.05, 0.1, 0.2})
-  void periodThatEndedInAnOutageRefusesNoWrite(double uptimeSeconds) {
+  void periodThatEndedInAnOutageReplacesNoWrite(double uptimeSeconds) {
     writeKey(first, "other", 1, "other:1", null, 0).getResult();
     byte[] context = readContext(first);
     writeKey(first, "writer", 9, "writer:9", null, 1).getResult();
@@ -59,6 +59,9 @@ class SequenceCheckTest extends SingleKeyScenario {
     var response = writeKey(first, "writer", 1, "writer:1", context, 0);
 
     assertThat(response.isSuccess() ? "" : response.getErrorMessage()).doesNotContain("replaced");
+    fixture.runSeconds(10);
+    assertThat(writeKey(first, "writer", 1, "writer:1", context, 0).getResult())
+        .isEqualTo(WriteOutcome.OK);
   }
 
   @Test

@@ -222,6 +222,7 @@ final class TransferAttempt {
         && loop.getNanos() - lastProgressNanos < MAX_WAIT_NANOS
         && store.oldestPendingSyncMs() < STALLED_DISK_MS
         && !store.diskLow()
+        && store.error() == null
         && awaitedSources.stream()
             .anyMatch(source -> repair.isPeerUsable(source) && !failedSources.contains(source));
   }

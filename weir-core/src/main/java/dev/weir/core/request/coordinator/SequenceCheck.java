@@ -48,6 +48,7 @@ final class SequenceCheck {
   private final NodeContext context;
   private final WriteOperation operation;
   private final KeyEntry write;
+  private final boolean hasStampOfStoppedClock;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** The owners that durably hold a write which replaces this one. One of them may be lost. */
@@ -70,6 +71,7 @@ final class SequenceCheck {
     dispatcher = operation.dispatcher;
     context = dispatcher.context;
     write = new KeyEntry(operation.key, operation.delta.getState());
+    hasStampOfStoppedClock = context.stamps().isStopped();
     isContextRound = ContextEntries.addsEntry(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
   }
 
@@ -169,6 +171,14 @@ final class SequenceCheck {
     }
     ApplyResult refusal = reply.sequence().refusal();
     if (refusal != null) {
+      if (hasStampOfStoppedClock) {
+        // The stamp can fall into a period that ended during the outage.
+        refuseWrite(
+            ErrorCode.OVERLOADED,
+            RefusalCause.REPLACED,
+            "node " + context.selfId() + " cannot check the sequence until its clock runs; retry");
+        return true;
+      }
       refusalMessage =
           DeltaFactory.describeSuperseded(write.state().versions().get(0).dot(), refusal);
       refusingOwners.add(owner);
