@@ -1,6 +1,6 @@
 # The triple fault with direct requests
 
-The method is in [performance.md](../../docs/performance.md#method). "New" is 5caf8d0 and "release" is 30fd6d2. The rows are in the order of the runs, and merge all generators.
+The method is in [performance-0.4.1.md](performance-0.4.1.md#method). "New" is 5caf8d0 and "release" is 30fd6d2. The rows are in the order of the runs, and merge all generators.
 The new build's compilers ran at nice 7 on 120 nodes and in the first run on 12, and unintentionally at nice -4 in the later ones. The launcher now uses 0.
 
 ## 12 nodes of 16 GB
