@@ -32,7 +32,7 @@ On the rules of 0.4.1 the new oracle rejected 124 of 400 seeds. The messages wer
 - I first required an `OK` value to be hidden by its copies' uptime under any wall clock. Only an unconfirmed copy stores its uptime. A confirmed one waits for both clocks or
   the horizon, so slow wall clocks can delay it without a small bound while a member is down. That is rule 6 as approved, and is now in the guarantees.
 - I assumed that connected hosts have confirmed clocks. In a cluster of over 9 nodes that takes the first saved floors, about 5 s.
-- I took a warning of a possible loss for false unless the node had had another disk. A recovery that finds corruption also counts as a lost disk (1 seed in 3,550).
+- I took a warning of a possible loss for false unless the node had had another disk. A recovery that finds corruption can raise it too (1 seed in 3,550). The checker excused that briefly; a review found that the contract forbids it, so it is part of [ME-91](bugs/ME-91.md) and fails the seed.
 - Two deletes with one sequence are one write to a node, also for the removal that a higher sequence causes (1 seed in 2,100).
 
 ## A late retry can be shown and then removed

@@ -12,3 +12,5 @@ No directory was rolled back or cloned, and no write is lost. It occurred for 1 
 **Possible fix.** A change of the peers could be ignored until a copy of the directory has counted. That was not tried.
 
 **Tests.** `ErasedDiskTest.clusterBecomesHealthyIfTheDiskIsErasedDuringARingChange` is expected to fail, and its control erases the disk after the change. `LossReports.mayLookRolledBack` excuses this case in the random simulation. Remove that with the fix.
+
+**After corruption.** A recovery that finds corruption raised the same warning in 1 seed of 3,550. The random simulation does not excuse that. Its cause is not traced, and it has no directed test.

@@ -23,7 +23,7 @@ The write p99 in its fault was 342, 258 and 101 ms, and 54 ms in the earlier run
 On 120 machines, 0.3.0 left 2,567 copies behind. [One run of 0.4.0](../unsharded-clients.md#results) on less busy hosts converged in 40 s, for the 11 of 20 generators whose results were saved.
 
 **Saturated loops in simulated time** ([CK-11](CK-11.md)). No stall of the replicas' catch-up showed: its rate follows the background share of a pass.
-`SaturatedLoopTest.starvedNodesConvergeWithinSixtySeconds` is the expected failure. It models starved nodes, and does not reproduce the run on 120 machines.
+`SaturatedLoopTest.starvedNodesConvergeWithinSixtySeconds` and `starvedNodesConvergeWithTwoThirdsOfEachPass` are the expected failures. They model starved nodes, and do not reproduce the run on 120 machines.
 
 **Cost.** During a long refill, more hinted values are sent twice. A node that lags for over 21 s lists the keys of its partial buckets for both peers.
 

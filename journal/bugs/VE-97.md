@@ -11,7 +11,7 @@ and `SequenceCheckService` raises it only to its horizon floor. If two replicas 
 
 **Attempts.** Holding every write in the start-up queue while the clock is stopped failed four tests: an isolated coordinator's plain writes must go on and be stamped again.
 
-**Fix.** A check whose stamp came from a stopped clock answers a replica's refusal with `OVERLOADED` and the advice to retry. Nothing is stored, so that is true. A write whose context must first be verified
-can still pass the end of the stop with its old stamp, within one round trip. That case has no test.
+**Fix.** A check whose stamp came from a stopped clock answers a replica's refusal with `OVERLOADED` and the advice to retry. Nothing is stored, so that is true.
+The first version read the clock's state when the check began, so a write whose context was still being verified could pass the end of the stop with its old stamp. The write now records that state with its stamp. No test has that timing.
 
 **Test.** `SequenceCheckTest.periodThatEndedInAnOutageReplacesNoWrite`.

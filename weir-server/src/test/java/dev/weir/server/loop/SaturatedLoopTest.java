@@ -37,13 +37,17 @@ class SaturatedLoopTest {
   }
 
   @Test
-  @ExpectedToFail("TI-3: pages stay at the least window, which the listings of hints share")
+  @ExpectedToFail(
+      value = "TI-3: pages stay at the least window, which the listings of hints share",
+      withExceptions = AssertionError.class)
   void starvedNodesConvergeWithTwoThirdsOfEachPass() {
     assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, nanos -> 2 * nanos);
   }
 
   @Test
-  @ExpectedToFail("TI-3: background work gets a third of a pass, however late convergence is")
+  @ExpectedToFail(
+      value = "TI-3: background work gets a third of a pass, however late convergence is",
+      withExceptions = AssertionError.class)
   void starvedNodesConvergeWithinSixtySeconds() {
     assertConvergence(
         STARVED_FOREGROUND_MS, STARVED_STEP_MS, SaturatedLoopTest::computeServerSlice);

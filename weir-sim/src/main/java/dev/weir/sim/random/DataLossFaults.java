@@ -212,7 +212,7 @@ final class DataLossFaults {
     int partitionIndex = pickRandom(random, host.getStore().getPartitionsWithData());
     Key key = pickRandom(random, List.copyOf(host.getStore().getStates(partitionIndex).keySet()));
     host.getStore().corruptKey(partitionIndex, key);
-    dataLosses.recordCorruption(host, cluster.getSimulator().getNanos());
+    dataLosses.recordLoss(host, cluster.getSimulator().getNanos());
     return true;
   }
 

@@ -5,10 +5,8 @@ import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
@@ -16,7 +14,6 @@ import java.util.function.ObjLongConsumer;
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
   private final Map<NodeId, Long> firstLossNanos = new HashMap<>();
-  private final Set<NodeId> corruptedAddresses = new HashSet<>();
   private final List<Consumer<DiskImage>> oldDiskListeners = new ArrayList<>();
   private ObjLongConsumer<SimulatedHost> clockRollbackListener = (host, imageNanos) -> {};
   private boolean hasHadRollback;
@@ -24,15 +21,6 @@ final class DataLossLog {
   void recordLoss(SimulatedHost host, long nowNanos) {
     lossNanos.put(host.getAddress(), nowNanos);
     firstLossNanos.putIfAbsent(host.getAddress(), nowNanos);
-  }
-
-  void recordCorruption(SimulatedHost host, long nowNanos) {
-    corruptedAddresses.add(host.getAddress());
-    recordLoss(host, nowNanos);
-  }
-
-  boolean hasHadCorruption(SimulatedHost host) {
-    return corruptedAddresses.contains(host.getAddress());
   }
 
   void addOldDiskListener(Consumer<DiskImage> listener) {

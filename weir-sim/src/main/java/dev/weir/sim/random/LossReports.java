@@ -57,16 +57,11 @@ final class LossReports {
         .anyMatch(host -> !cluster.getHosts().contains(host) || mayLookRolledBack(host));
   }
 
-  /**
-   * A recovery that finds corruption counts as a rollback. An erased disk needs a peer's old disk
-   * (ME-89), or a ring change after its loss (ME-91).
-   */
+  /** An erased disk needs a peer's old disk (ME-89), or a ring change after its loss (ME-91). */
   private boolean mayLookRolledBack(SimulatedHost host) {
     long lossNanos = dataLosses.getFirstLossNanos(host);
     return lossNanos >= 0
-        && (dataLosses.hasHadRollback()
-            || dataLosses.hasHadCorruption(host)
-            || health.getPlacementsUnchangedSinceNanos() >= lossNanos);
+        && (dataLosses.hasHadRollback() || health.getPlacementsUnchangedSinceNanos() >= lossNanos);
   }
 
   private void failRun(SimulatedHost host, String code, List<DataLoss> losses) {

@@ -168,7 +168,9 @@ class RunShippingTest extends RunTestBase {
   }
 
   @Test
-  @ExpectedToFail("ST-54: a run's page has the stored uptimes, which the receiver cannot decode")
+  @ExpectedToFail(
+      value = "ST-54: a run's page has the stored uptimes, which the receiver cannot decode",
+      withExceptions = AssertionError.class)
   void runPageCarriesTheAgeOfAnUnconfirmedCopy() {
     Key key = flushUnconfirmedReport(/* ageMs= */ 20_000);
 

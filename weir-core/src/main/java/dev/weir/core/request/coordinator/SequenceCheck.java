@@ -48,7 +48,6 @@ final class SequenceCheck {
   private final NodeContext context;
   private final WriteOperation operation;
   private final KeyEntry write;
-  private final boolean hasStampOfStoppedClock;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
   /** The owners that durably hold a write which replaces this one. One of them may be lost. */
@@ -71,7 +70,6 @@ final class SequenceCheck {
     dispatcher = operation.dispatcher;
     context = dispatcher.context;
     write = new KeyEntry(operation.key, operation.delta.getState());
-    hasStampOfStoppedClock = context.stamps().isStopped();
     isContextRound = ContextEntries.addsEntry(KeyState.EMPTY, write.state(), /* horizonMs= */ 0);
   }
 
@@ -171,7 +169,7 @@ final class SequenceCheck {
     }
     ApplyResult refusal = reply.sequence().refusal();
     if (refusal != null) {
-      if (hasStampOfStoppedClock) {
+      if (operation.isFirstStampFromStoppedClock) {
         // The stamp can fall into a period that ended during the outage.
         refuseWrite(
             ErrorCode.OVERLOADED,

@@ -45,6 +45,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   private static final int TIMEOUT_PER_DOT_WAIT = 6;
 
   final WriteDelta delta;
+  final boolean isFirstStampFromStoppedClock;
   final WriteCopies copies;
   final WriteSender sender;
   final boolean hasContext;
@@ -94,6 +95,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.timeoutNanos = start.deadlineNanos() - start.nowNanos();
     this.hasContext = request.context() != null;
     this.delta = new WriteDelta(deltaFactory, request, token, dispatcher.context.stamps());
+    this.isFirstStampFromStoppedClock = dispatcher.context.stamps().isStopped();
     this.copies = new WriteCopies(this, request.hasEarlierCopy());
     this.sender = new WriteSender(this, copies, sendsSpareCopy);
     this.sizeBytes = key.getBytes().length + (request.value() == null ? 0 : request.value().length);
