@@ -68,3 +68,16 @@ Each error was planted in a copy of the production code. The random simulation r
 | A replay ignores refusal records. | Not applicable | `ReplayTest` and `WritePathTest` fail. |
 
 So the random simulation is weak on the rarer clock rules, and the directed tests must stay. [Its author's planted errors](oracle.md#planted-errors) agree: five remain undetected, and a missing unconfirmed flag took 97 seeds.
+
+## Two later reviews
+
+Two more reviewers (models) read the changes after a7b7b8e6 and those of the replication stream. They ran no test.
+
+| Finding | Outcome |
+|---|---|
+| The random simulation excused a loss warning after corruption, which the contract forbids. | The exemption is removed. The case belongs to [ME-91](bugs/ME-91.md), and has no directed test. |
+| [VE-97](bugs/VE-97.md) was marked fixed although one timing remained. | The write records the clock's state with its stamp. |
+| Three expected failures accepted any exception. | They accept only an `AssertionError`. |
+| The test of [BK-60](bugs/BK-60.md) permits one full listing of the hints. | Its reproducer still passes, so the weaker test stays. |
+| `RunShippingTest` lost its case of a page with unsorted keys. `ReceivedPage` still refuses such a page. | Open: that guard has no test. |
+| `PartitionRepairTest` allows 50% of the keys in flight instead of 20%, and `HandoffTest` waits one second longer for an unknown reason. | The first follows the larger pages. The second was not investigated. |

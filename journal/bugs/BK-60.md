@@ -22,3 +22,6 @@ Not counting spare copies towards `HINTED` was rejected by reasoning, because it
 In one run of `hint_scan_fails_backup_with_one_node_down.py` on 4 shared cores, with 842,000 hints, copying began after 10 s.
 
 **Cost.** A spare copy carries a node's name, behind the gate of protocol 7. The effect on a write's time was not measured.
+
+**In 0.5.0.** The [replication stream](../replication-stream.md) replaced that fix. A first check may list each spare copy once, and later checks list none, which `BackupFaultTest.checksBesideStoppedReplicaListEachSpareCopyAtMostOnce` asserts.
+That is weaker than the old test, so the script ran again, once, at 44482004: with 1,390,000 hints, copying began after 9 s and the backup succeeded.
