@@ -55,6 +55,11 @@ public final class ChangeQuery {
     return match(glob.getBytes(UTF_8));
   }
 
+  /** As {@link ScanQuery#fields}. */
+  public ChangeQuery fields(String... paths) {
+    return new ChangeQuery(cursor, options.withFields(paths), blockMs);
+  }
+
   /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
   public ChangeQuery limit(long keyCount) {
     return new ChangeQuery(cursor, options.withLimit(keyCount), blockMs);

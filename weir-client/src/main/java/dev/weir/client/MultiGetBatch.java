@@ -26,6 +26,7 @@ final class MultiGetBatch {
 
   private final int firstSlot;
   private final int maxKeyCount;
+  private final List<byte[]> options;
 
   /** The nodes that have already failed these keys. */
   private final List<ServerNode> triedNodes;
@@ -33,13 +34,19 @@ final class MultiGetBatch {
   private final List<byte[]> arguments = new ArrayList<>();
   private final List<CompletableFuture<ReadResult>> futures = new ArrayList<>();
 
-  MultiGetBatch(int firstSlot, boolean allowsStale) {
-    this(allowsStale ? STALE_NAME : NAME, firstSlot, MAX_KEY_COUNT, List.of());
+  /** {@code options} follow the keys. */
+  MultiGetBatch(int firstSlot, boolean allowsStale, List<byte[]> options) {
+    this(allowsStale ? STALE_NAME : NAME, options, firstSlot, MAX_KEY_COUNT, List.of());
   }
 
   private MultiGetBatch(
-      byte[] commandName, int firstSlot, int maxKeyCount, List<ServerNode> triedNodes) {
+      byte[] commandName,
+      List<byte[]> options,
+      int firstSlot,
+      int maxKeyCount,
+      List<ServerNode> triedNodes) {
     arguments.add(commandName);
+    this.options = options;
     this.maxKeyCount = maxKeyCount;
     this.triedNodes = triedNodes;
     this.firstSlot = firstSlot;
@@ -61,7 +68,11 @@ final class MultiGetBatch {
   }
 
   ClientCommand<Results> createCommand() {
-    return new QueryCommand<>(arguments, Results::new, /* isHedged= */ true, futures.size());
+    return new QueryCommand<>(
+        Stream.concat(arguments.stream(), options.stream()).toList(),
+        Results::new,
+        /* isHedged= */ true,
+        futures.size());
   }
 
   void completeFutures(Results results, @Nullable Throwable failure) {
@@ -131,6 +142,7 @@ final class MultiGetBatch {
       int keyCount = (int) Math.max(1, Math.min(reads.size() / 2, RETRY_VALUE_BYTES / bytesPerKey));
       return new MultiGetBatch(
           arguments.get(0),
+          options,
           slot,
           keyCount,
           Stream.concat(triedNodes.stream(), failedNodes.stream()).toList());

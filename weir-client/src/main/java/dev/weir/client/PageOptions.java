@@ -2,6 +2,7 @@ package dev.weir.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.protocol.FieldsKeyword;
 import dev.weir.protocol.Slots;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,6 +32,17 @@ record PageOptions(Map<String, List<byte[]>> valuesByName) {
     }
     return withOption(
         "SLOTS", Integer.toString(first).getBytes(UTF_8), Integer.toString(last).getBytes(UTF_8));
+  }
+
+  PageOptions withFields(String... paths) {
+    return withOption(FieldsKeyword.NAME, joinFieldPaths(paths));
+  }
+
+  static byte[] joinFieldPaths(String... paths) {
+    if (paths.length == 0) {
+      throw new IllegalArgumentException("paths must have at least one field");
+    }
+    return String.join(",", paths).getBytes(UTF_8);
   }
 
   PageOptions withLimit(long keyCount) {

@@ -65,6 +65,11 @@ public final class RangeQuery {
     return withOption("ORDER", "DESC".getBytes(UTF_8));
   }
 
+  /** As {@link ScanQuery#fields}. */
+  public RangeQuery fields(String... paths) {
+    return new RangeQuery(tag, options.withFields(paths));
+  }
+
   /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
   public RangeQuery limit(long keyCount) {
     return new RangeQuery(tag, options.withLimit(keyCount));

@@ -103,7 +103,7 @@ final class Replies {
   private static Sibling parseSibling(List<Reply> fields) {
     boolean hasWriter = fields.get(1) != Reply.Null.INSTANCE;
     return new Sibling(
-        getBytes(fields.get(0)),
+        fields.get(0) == Reply.Null.INSTANCE ? new byte[0] : getBytes(fields.get(0)),
         hasWriter ? getBytes(fields.get(1)) : null,
         hasWriter ? getInteger(fields.get(2)) : Sibling.NO_SEQUENCE,
         getInteger(fields.get(3)));

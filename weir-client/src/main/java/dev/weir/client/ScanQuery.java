@@ -41,6 +41,14 @@ public final class ScanQuery {
     return new ScanQuery(options.withOption("PERSISTENT"));
   }
 
+  /**
+   * Replaces each value with a JSON object that has only the fields at {@code paths}, such as
+   * {@code "position.lat"}. A value that is not JSON becomes empty.
+   */
+  public ScanQuery fields(String... paths) {
+    return new ScanQuery(options.withFields(paths));
+  }
+
   /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
   public ScanQuery limit(long keyCount) {
     return new ScanQuery(options.withLimit(keyCount));

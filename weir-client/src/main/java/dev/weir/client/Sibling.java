@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One live version of a key. Equality compares the contents of the arrays.
  *
- * @param value the stored bytes
+ * @param value the stored bytes. After {@link ScanQuery#fields} it is a JSON object, or empty if
+ *     the stored bytes are not JSON.
  * @param writer the writer id, or null if the write had none
  * @param sequence the writer's sequence, or {@link #NO_SEQUENCE}
  * @param timestampMs the coordinator's wall clock at the write, in milliseconds since the epoch

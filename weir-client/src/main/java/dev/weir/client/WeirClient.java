@@ -3,6 +3,7 @@ package dev.weir.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.FieldsKeyword;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;
@@ -186,16 +187,25 @@ public final class WeirClient implements AutoCloseable {
    * @return one future per key, in the order of {@code keys}; each succeeds or fails by itself
    */
   public List<CompletableFuture<ReadResult>> multiGet(List<byte[]> keys) {
-    return submitReads(keys, /* allowsStale= */ false);
+    return submitReads(keys, /* allowsStale= */ false, List.of());
+  }
+
+  /** As {@link #multiGet}, with the values that {@link ScanQuery#fields} gives. */
+  public List<CompletableFuture<ReadResult>> multiGetFields(List<byte[]> keys, String... paths) {
+    return submitReads(
+        keys,
+        /* allowsStale= */ false,
+        List.of(FieldsKeyword.NAME.getBytes(UTF_8), PageOptions.joinFieldPaths(paths)));
   }
 
   /** As {@link #multiGet}, but reads each key as {@link #getStale} does. */
   public List<CompletableFuture<ReadResult>> multiGetStale(List<byte[]> keys) {
-    return submitReads(keys, /* allowsStale= */ true);
+    return submitReads(keys, /* allowsStale= */ true, List.of());
   }
 
-  private List<CompletableFuture<ReadResult>> submitReads(List<byte[]> keys, boolean allowsStale) {
-    if (directRequests && keys.size() <= MAX_DIRECT_KEY_COUNT) {
+  private List<CompletableFuture<ReadResult>> submitReads(
+      List<byte[]> keys, boolean allowsStale, List<byte[]> options) {
+    if (options.isEmpty() && directRequests && keys.size() <= MAX_DIRECT_KEY_COUNT) {
       return keys.stream()
           .map(key -> allowsStale ? getStale(key) : get(key))
           .collect(Collectors.toCollection(ArrayList::new));
@@ -208,11 +218,15 @@ public final class WeirClient implements AutoCloseable {
         futures.add(refuseTooLarge("key", key, Limits.MAX_KEY_BYTES));
         continue;
       }
+      if (options.isEmpty() && FieldsKeyword.matchesKey(key)) {
+        futures.add(allowsStale ? getStale(key) : get(key));
+        continue;
+      }
       int slot = Slots.getSlot(key);
       int nodeIndex = topology.getFirstNodeIndex(slot);
       MultiGetBatch batch =
           batchesByNodeIndex.computeIfAbsent(
-              nodeIndex, unused -> new MultiGetBatch(slot, allowsStale));
+              nodeIndex, unused -> new MultiGetBatch(slot, allowsStale, options));
       futures.add(batch.addKey(key.clone()));
       if (batch.isFull()) {
         batchesByNodeIndex.remove(nodeIndex);

@@ -58,6 +58,7 @@ public final class ChangesCommand implements Callable<Integer> {
   boolean stopsWhenCaughtUp;
 
   @Mixin KeyFilterOptions filter;
+  @Mixin FieldsOption fields;
   @Mixin HostOptions options;
 
   /** Follows the last page that was printed whole. */
@@ -67,6 +68,7 @@ public final class ChangesCommand implements Callable<Integer> {
   public Integer call() {
     SlotRange range = SlotRange.parse(filter.slots);
     ChangeQuery query = ChangeQuery.NOW.slots(range.first(), range.last()).match(filter.glob);
+    query = fields.paths == null ? query : query.fields(fields.paths);
     try (WeirClient client = options.createDataClient()) {
       CursorFile saved =
           cursorFile == null ? null : new CursorFile(cursorFile, StandardOutput.detectOutput());
@@ -111,7 +113,8 @@ public final class ChangesCommand implements Callable<Integer> {
               ? null
               : readPage(client, query.after(page.cursor()).limit(remainingCount));
       byte[] lines =
-          TerminalEscaper.ofStandardOutput().escapeLines(JsonLines.encodeEntries(page.entries()));
+          TerminalEscaper.ofStandardOutput()
+              .escapeLines(JsonLines.encodeEntries(page.entries(), fields.paths != null));
       if (saved != null) {
         lines = saved.startPage(lines);
       }

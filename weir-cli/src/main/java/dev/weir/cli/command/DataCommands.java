@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.weir.cli.api.CommandException;
+import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.ReadResult;
 import dev.weir.client.Sibling;
@@ -22,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -175,19 +178,34 @@ public final class DataCommands {
     @Option(names = "--stale", description = "Accept a possibly stale answer if no quorum answers.")
     boolean stale;
 
+    @Mixin FieldsOption fields;
+
     @Override
     int execute(WeirClient client, byte[] keyBytes) throws IOException {
-      ReadResult result = getResult(stale ? client.getStale(keyBytes) : client.get(keyBytes));
+      ReadResult result = getResult(readKey(client, keyBytes));
+      boolean isProjected = fields.paths != null;
       if (options.json) {
-        options.getOut().println(toJson(result).toPrettyString());
+        options.getOut().println(toJson(result, isProjected).toPrettyString());
         return 0;
       }
       printNotes(result);
       for (Sibling sibling : result.siblings()) {
-        System.out.write(TerminalEscaper.ofStandardOutput().escapeLines(sibling.value()));
+        byte[] value =
+            isProjected ? JsonLines.formatFields(sibling).getBytes(UTF_8) : sibling.value();
+        System.out.write(TerminalEscaper.ofStandardOutput().escapeLines(value));
         System.out.println();
       }
       return result.siblings().isEmpty() ? 1 : 0;
+    }
+
+    private CompletableFuture<ReadResult> readKey(WeirClient client, byte[] keyBytes) {
+      if (fields.paths == null) {
+        return stale ? client.getStale(keyBytes) : client.get(keyBytes);
+      }
+      if (stale) {
+        throw new IllegalArgumentException("give either --stale or --fields");
+      }
+      return client.multiGetFields(List.of(keyBytes), fields.paths).get(0);
     }
 
     /** Standard output carries only values; the rest goes to standard error. */
@@ -208,13 +226,15 @@ public final class DataCommands {
     }
 
     /** The same shape as {@code GET /v1/kv/{key}}. */
-    static ObjectNode toJson(ReadResult result) {
+    static ObjectNode toJson(ReadResult result, boolean isProjected) {
       ObjectNode reply = JsonNodeFactory.instance.objectNode().put("context", result.context());
       ArrayNode siblings = reply.putArray("siblings");
       for (Sibling sibling : result.siblings()) {
-        siblings
-            .addObject()
-            .put("value", sibling.value())
+        (isProjected
+                ? siblings
+                    .addObject()
+                    .putRawValue("fields", new RawValue(JsonLines.formatFields(sibling)))
+                : siblings.addObject().put("value", sibling.value()))
             .put("writer", sibling.writer())
             .put("sequence", sibling.writer() == null ? null : Long.toString(sibling.sequence()))
             .put("timestamp_ms", sibling.timestampMs());

@@ -1,8 +1,11 @@
 package dev.weir.cli.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.weir.cli.export.JsonLines;
 import dev.weir.cli.export.TerminalEscaper;
 import dev.weir.client.RangePage;
 import dev.weir.client.RangeQuery;
@@ -51,6 +54,7 @@ public final class RangeCommand implements Callable<Integer> {
   @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: all.")
   long maxKeyCount = Long.MAX_VALUE;
 
+  @Mixin FieldsOption fields;
   @Mixin HostOptions options;
 
   @Override
@@ -75,6 +79,7 @@ public final class RangeCommand implements Callable<Integer> {
     query = prefix == null ? query : query.prefix(prefix);
     query = from == null ? query : query.from(from);
     query = to == null ? query : query.to(to);
+    query = fields.paths == null ? query : query.fields(fields.paths);
     return order == Order.DESC ? query.descending() : query;
   }
 
@@ -108,19 +113,22 @@ public final class RangeCommand implements Callable<Integer> {
                 JsonNodeFactory.instance
                     .objectNode()
                     .put("key", entry.key())
-                    .setAll(DataCommands.Get.toJson(entry.result()))));
+                    .setAll(DataCommands.Get.toJson(entry.result(), fields.paths != null))));
     json.writeEndArray();
     json.writeEndObject();
     json.writeRaw('\n');
     json.flush();
   }
 
-  private static void printLines(
-      RangePage.Entry entry, TerminalEscaper escaper, OutputStream output) throws IOException {
+  private void printLines(RangePage.Entry entry, TerminalEscaper escaper, OutputStream output)
+      throws IOException {
     for (Sibling sibling : entry.result().siblings()) {
       output.write(escaper.escapeField(entry.key()));
       output.write('\t');
-      output.write(escaper.escapeField(sibling.value()));
+      output.write(
+          fields.paths == null
+              ? escaper.escapeField(sibling.value())
+              : escaper.escapeLines(JsonLines.formatFields(sibling).getBytes(UTF_8)));
       output.write('\n');
     }
   }

@@ -36,12 +36,18 @@ public final class ScanCommands {
     abstract void copyKeys(PageSource source, ScanSelection selection)
         throws IOException, InterruptedException;
 
+    /** Returns null for whole values. */
+    @Nullable String getFieldPaths() {
+      return null;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
       SlotRange range = SlotRange.parse(filter.slots);
       try (WeirClient client = options.createDataClient()) {
         copyKeys(
-            PageSource.ofClient(client, options.getTimeout(PageSource.RETRY_TIMEOUT)),
+            PageSource.ofClient(
+                client, options.getTimeout(PageSource.RETRY_TIMEOUT), getFieldPaths()),
             new ScanSelection(range.first(), range.last(), filter.glob, isPersistentOnly));
         return 0;
       } catch (IOException e) {
@@ -62,8 +68,15 @@ public final class ScanCommands {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys. Default: all.")
     long maxKeyCount = Long.MAX_VALUE;
 
+    @Mixin FieldsOption fields;
+
     /** Follows the last page that was printed whole. */
     private volatile @Nullable String resumeCursor;
+
+    @Override
+    @Nullable String getFieldPaths() {
+      return fields.paths;
+    }
 
     @Override
     void copyKeys(PageSource source, ScanSelection selection) throws IOException {
@@ -80,7 +93,7 @@ public final class ScanCommands {
                 : source.readPage(selection, page.cursor(), remainingCount);
         System.out.write(
             TerminalEscaper.ofStandardOutput()
-                .escapeLines(JsonLines.encodeEntries(page.entries())));
+                .escapeLines(JsonLines.encodeEntries(page.entries(), fields.paths != null)));
         if (System.out.checkError()) {
           return;
         }

@@ -20,6 +20,17 @@ public final class JsonLines {
   private JsonLines() {}
 
   public static byte[] encodeEntries(List<RangePage.Entry> entries) throws IOException {
+    return encodeEntries(entries, /* isProjected= */ false);
+  }
+
+  /** Returns the JSON of a sibling that was read with {@code FIELDS}. */
+  public static String formatFields(Sibling sibling) {
+    return sibling.value().length == 0 ? "null" : new String(sibling.value(), UTF_8);
+  }
+
+  /** If {@code isProjected}, a sibling has {@code fields} in place of {@code value}. */
+  public static byte[] encodeEntries(List<RangePage.Entry> entries, boolean isProjected)
+      throws IOException {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       for (RangePage.Entry entry : entries) {
@@ -28,7 +39,12 @@ public final class JsonLines {
         json.writeArrayFieldStart("siblings");
         for (Sibling sibling : entry.result().siblings()) {
           json.writeStartObject();
-          writeBytesField(json, "value", sibling.value());
+          if (isProjected) {
+            json.writeFieldName("fields");
+            json.writeRawValue(formatFields(sibling));
+          } else {
+            writeBytesField(json, "value", sibling.value());
+          }
           writeBytesField(json, "writer", sibling.writer());
           json.writeStringField(
               "sequence", sibling.writer() == null ? null : Long.toString(sibling.sequence()));

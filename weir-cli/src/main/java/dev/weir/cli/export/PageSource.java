@@ -25,9 +25,11 @@ public interface PageSource {
       ScanSelection selection, @Nullable String cursor, long maxKeyCount);
 
   /** Retries a page after {@code UNAVAILABLE} or {@code OVERLOADED}, for {@code retryTimeout}. */
-  static PageSource ofClient(WeirClient client, Duration retryTimeout) {
+  static PageSource ofClient(
+      WeirClient client, Duration retryTimeout, @Nullable String fieldPaths) {
     return (selection, cursor, maxKeyCount) -> {
-      ScanQuery query = selection.toQuery().limit(maxKeyCount);
+      ScanQuery keys = selection.toQuery().limit(maxKeyCount);
+      ScanQuery query = fieldPaths == null ? keys : keys.fields(fieldPaths);
       return readWithRetries(
           () -> client.scan(cursor == null ? query : query.after(cursor)), retryTimeout);
     };

@@ -1,6 +1,7 @@
 package dev.weir.cli.proxy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
+import dev.weir.client.RangeQuery;
+import dev.weir.client.ScanQuery;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
@@ -33,6 +36,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -110,8 +114,10 @@ class ProxyTest {
                 proxyPort,
                 "KV.PUT {t}a first WRITER w SEQ 7 EPOCH 2 TTL 3600",
                 "KV.PUT {t}a second",
+                "KV.PUT {j}a {\"lat\":1.50,\"lon\":2}",
                 "KV.PUT {t}b third"))
-        .matches(ACKNOWLEDGED.repeat(3));
+        .matches(ACKNOWLEDGED.repeat(4));
+    waitForReplies(nodePort, "(?s).*lat.*", "KV.RANGE j");
     waitForReplies(nodePort, "(?s)(?=.*first)(?=.*second).*third.*", "KV.RANGE t");
   }
 
@@ -135,6 +141,9 @@ class ProxyTest {
         "KV.RANGE t",
         "kv.range t LIMIT 1 ORDER DESC",
         "KV.RANGE t LIMIT 0",
+        "KV.RANGE j FIELDS lat",
+        "KV.MGET {j}a {t}b absent FIELDS lat",
+        "KV.MGET {j}a FIELDS lat,",
         "KV.SCAN SLOTS 15891 15891 LIMIT 1",
         "KV.SCAN CURSOR 0",
         "KV.CHANGES 0 BLOCK 1",
@@ -158,6 +167,29 @@ class ProxyTest {
     for (String hello : List.of("HELLO 2", "HELLO 3")) {
       assertThat(readComparableReply(proxyPort, hello, command))
           .isEqualTo(readComparableReply(nodePort, hello, command));
+    }
+  }
+
+  @Test
+  void projectsFieldsForTheJavaClient() {
+    try (WeirClient client =
+        WeirClient.builder().seeds("127.0.0.1:" + nodePort).password("secret").build()) {
+      List<byte[]> keys = List.of("{j}a".getBytes(UTF_8), "{t}b".getBytes(UTF_8));
+      assertThat(client.multiGetFields(keys, "lat", "absent"))
+          .map(read -> new String(read.join().siblings().get(0).value(), UTF_8))
+          .containsExactly("{\"lat\":1.50}", "");
+      assertThat(
+              List.of(
+                  client.getRange(RangeQuery.ofTag("j").fields("lon")).join().entries(),
+                  client.scan(ScanQuery.ALL.match("{j}*").fields("lon")).join().entries(),
+                  client
+                      .getChanges(ChangeQuery.START.match("{j}*").fields("lon"))
+                      .join()
+                      .entries()))
+          .map(entries -> new String(entries.get(0).result().siblings().get(0).value(), UTF_8))
+          .containsOnly("{\"lon\":2}");
+      assertThat(client.multiGet(Collections.nCopies(100, "FIELDS".getBytes(UTF_8))))
+          .allSatisfy(read -> assertThat(read.join().siblings()).isEmpty());
     }
   }
 

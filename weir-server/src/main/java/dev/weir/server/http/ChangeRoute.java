@@ -11,6 +11,7 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.DataService;
+import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.ScanArguments;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -37,7 +38,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
 
   @Override
   public CompletableFuture<HttpReply> handle(HttpCall call) {
-    call.checkParameterNames(Set.of("cursor", "slots", "match", "limit", "block"));
+    call.checkParameterNames(Set.of("cursor", "slots", "match", "limit", "block", "fields"));
     boolean isStream = acceptsEvents(call.headers());
     String lastEventId = call.headers().get("last-event-id", "");
     byte[] cursor =
@@ -78,12 +79,14 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
 
   private CompletableFuture<HttpReply> readPage(
       HttpCall call, ChangeQuery query, boolean isStream) {
+    FieldSelection fields = DataRoutes.parseFields(call);
     var reply = new CompletableFuture<HttpReply>();
     var callback =
         new ResultCallback<ChangeResult>() {
           @Override
           public void onSuccess(ChangeResult page) {
-            reply.complete(isStream ? describeEvent(query, page) : describePage(page));
+            HttpReply json = describePage(page, fields);
+            reply.complete(isStream ? describeEvent(query, page, json) : json);
           }
 
           @Override
@@ -110,21 +113,21 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
     return reply;
   }
 
-  private static HttpReply describePage(ChangeResult page) {
+  private static HttpReply describePage(ChangeResult page, @Nullable FieldSelection fields) {
     return HttpReply.ofValues(
         200,
         new PageBody(
             page.cursor().encodeToken(),
             page.cursor().isCaughtUp(),
-            DataRoutes.describeChanges(page.entries())),
+            DataRoutes.describeChanges(page.entries(), fields)),
         RangeResult.estimateHeapBytes(page.entries()));
   }
 
-  private HttpReply describeEvent(ChangeQuery query, ChangeResult page) {
+  private HttpReply describeEvent(ChangeQuery query, ChangeResult page, HttpReply json) {
     ChangeQuery nextQuery = query.withCursor(page.cursor(), HEARTBEAT_INTERVAL_MS);
     return toEvent(
         "id: " + page.cursor().encodeToken() + "\ndata: ",
-        describePage(page),
+        json,
         call -> readPage(call, nextQuery, /* isStream= */ true));
   }
 

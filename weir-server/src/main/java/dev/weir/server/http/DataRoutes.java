@@ -1,9 +1,13 @@
 package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.request.range.PageQuery;
@@ -17,12 +21,14 @@ import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataService;
+import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RangeArguments;
 import dev.weir.server.data.ScanArguments;
 import dev.weir.server.data.WriteArguments;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,7 +42,7 @@ public final class DataRoutes {
 
   private record WriteBody(WriteOutcome outcome) {}
 
-  record ReadBody(String context, List<SiblingBody> siblings, ReadSource source) {}
+  record ReadBody(String context, List<Record> siblings, ReadSource source) {}
 
   private record RangeBody(@Nullable String cursor, List<EntryBody> entries) {}
 
@@ -50,7 +56,24 @@ public final class DataRoutes {
       long timestampMs,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expiresAtMs) {}
 
+  /** A sibling with the parameter {@code fields}. */
+  private record ProjectedBody(
+      Projection fields, @JsonUnwrapped @JsonIgnoreProperties("value") SiblingBody sibling) {}
+
+  /** It is computed during the serialization, which does not run on the event loop. */
+  private record Projection(FieldSelection selection, byte[] value) {
+    @JsonValue
+    @Nullable RawValue projectValue() {
+      byte[] json = selection.projectValue(value);
+      return json == null ? null : new RawValue(new String(json, UTF_8));
+    }
+  }
+
   private DataRoutes() {}
+
+  static @Nullable FieldSelection parseFields(HttpCall call) {
+    return FieldSelection.parseOption(call.parameters().get("fields"));
+  }
 
   public static void register(Router router, DataService service, ValueBudget valueBudget) {
     router
@@ -103,7 +126,8 @@ public final class DataRoutes {
   }
 
   private static CompletableFuture<HttpReply> readRange(DataService service, HttpCall call) {
-    call.checkParameterNames(Set.of("tag", "prefix", "from", "to", "order", "limit", "cursor"));
+    call.checkParameterNames(
+        Set.of("tag", "prefix", "from", "to", "order", "limit", "cursor", "fields"));
     service.admitRequest(call.receivedNanos());
     Map<String, byte[]> parameters = call.parameters();
     var arguments =
@@ -119,7 +143,7 @@ public final class DataRoutes {
   }
 
   private static CompletableFuture<HttpReply> scanKeys(DataService service, HttpCall call) {
-    call.checkParameterNames(Set.of("slots", "match", "persistent", "cursor", "limit"));
+    call.checkParameterNames(Set.of("slots", "match", "persistent", "cursor", "limit", "fields"));
     service.admitRequest(call.receivedNanos());
     return readPage(
         service, call, parseScanArguments(call, call.parameters().get("cursor")).toQuery());
@@ -150,12 +174,13 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> readPage(
       DataService service, HttpCall call, PageQuery query) {
+    FieldSelection fields = parseFields(call);
     var reply = new CompletableFuture<HttpReply>();
     service.readRange(
         query,
         call.receivedNanos(),
         call.deadlineStartNanos(),
-        createCallback(call, reply, DataRoutes::describePage));
+        createCallback(call, reply, page -> describePage(page, fields)));
     return reply;
   }
 
@@ -168,35 +193,38 @@ public final class DataRoutes {
   private static HttpReply describeResult(ReadResult result) {
     return HttpReply.ofValues(
         result.siblings().isEmpty() ? 404 : 200,
-        createReadBody(result),
+        createReadBody(result, /* showsExpiry= */ false, /* fields= */ null),
         result.estimateHeapBytes());
   }
 
-  private static HttpReply describePage(RangeResult page) {
+  private static HttpReply describePage(RangeResult page, @Nullable FieldSelection fields) {
     return HttpReply.ofValues(
         200,
-        new RangeBody(RangeArguments.encodeCursor(page), describeEntries(page.entries())),
+        new RangeBody(RangeArguments.encodeCursor(page), describeEntries(page.entries(), fields)),
         RangeResult.estimateHeapBytes(page.entries()));
   }
 
-  static List<EntryBody> describeEntries(List<RangeResult.Entry> entries) {
+  static List<EntryBody> describeEntries(
+      List<RangeResult.Entry> entries, @Nullable FieldSelection fields) {
     return entries.stream()
-        .map(entry -> describeEntry(entry.key().getBytes(), entry.result()))
+        .map(entry -> describeEntry(entry.key().getBytes(), entry.result(), fields))
         .toList();
   }
 
   /** No later entry reports an expiry, so those of the change feed have the time. */
-  static List<EntryBody> describeChanges(List<RangeResult.Entry> entries) {
+  static List<EntryBody> describeChanges(
+      List<RangeResult.Entry> entries, @Nullable FieldSelection fields) {
     return entries.stream()
         .map(
             it ->
                 new EntryBody(
-                    it.key().getBytes(), createReadBody(it.result(), /* showsExpiry= */ true)))
+                    it.key().getBytes(),
+                    createReadBody(it.result(), /* showsExpiry= */ true, fields)))
         .toList();
   }
 
-  static EntryBody describeEntry(byte[] key, ReadResult result) {
-    return new EntryBody(key, createReadBody(result));
+  static EntryBody describeEntry(byte[] key, ReadResult result, @Nullable FieldSelection fields) {
+    return new EntryBody(key, createReadBody(result, /* showsExpiry= */ false, fields));
   }
 
   private static CompletableFuture<HttpReply> listHotKeys(DataService service, HttpCall call) {
@@ -205,11 +233,8 @@ public final class DataRoutes {
         HttpReply.ofJson(200, Map.of("hot_keys", service.getHotKeys().listKeys())));
   }
 
-  private static ReadBody createReadBody(ReadResult result) {
-    return createReadBody(result, /* showsExpiry= */ false);
-  }
-
-  private static ReadBody createReadBody(ReadResult result, boolean showsExpiry) {
+  private static ReadBody createReadBody(
+      ReadResult result, boolean showsExpiry, @Nullable FieldSelection fields) {
     return new ReadBody(
         new String(result.context(), US_ASCII),
         result.siblings().stream()
@@ -218,6 +243,12 @@ public final class DataRoutes {
                     describeSibling(
                         it,
                         showsExpiry ? result.time().estimateExpiryMs(it) : Version.NEVER_EXPIRES))
+            .<Record>map(
+                it ->
+                    fields == null
+                        ? it
+                        : new ProjectedBody(
+                            new Projection(fields, Objects.requireNonNull(it.value())), it))
             .toList(),
         result.source());
   }

@@ -8,11 +8,13 @@ import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.server.data.DataService;
+import dev.weir.server.data.FieldSelection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code GET /v1/kv?key=A&key=B}. Thread ownership: the event loop only. */
 final class HttpBatchRead {
@@ -28,6 +30,7 @@ final class HttpBatchRead {
 
   private final DataService service;
   private final HttpCall call;
+  private final @Nullable FieldSelection fields;
   private final Reservation reservation;
   private final ArrayDeque<Runnable> waitingReads = new ArrayDeque<>();
 
@@ -41,11 +44,12 @@ final class HttpBatchRead {
   HttpBatchRead(DataService service, HttpCall call, Reservation reservation) {
     this.service = service;
     this.call = call;
+    fields = DataRoutes.parseFields(call);
     this.reservation = reservation;
   }
 
   CompletableFuture<HttpReply> readKeys() {
-    call.checkParameterNames(Set.of("key", "stale"));
+    call.checkParameterNames(Set.of("key", "stale", "fields"));
     boolean allowsStale = call.getFlag("stale");
     List<byte[]> keys = call.repeatedValues();
     if (keys.isEmpty() || keys.size() > MAX_KEY_COUNT) {
@@ -111,7 +115,7 @@ final class HttpBatchRead {
             if (contentBytes < MAX_CONTENT_BYTES && reservation.tryAddBytes(entryBytes)) {
               contentBytes += result.getContentBytes();
               resultBytes += entryBytes;
-              entry.complete(DataRoutes.describeEntry(key, result));
+              entry.complete(DataRoutes.describeEntry(key, result, fields));
               leaveWindow();
             } else {
               onFailure(ErrorCode.OVERLOADED, "the reply is full" + RetryAdvice.READ_FEWER_KEYS);

@@ -6,9 +6,10 @@ import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Version;
 import dev.weir.server.data.DataService;
+import java.util.List;
 
 /** One {@code KV.CHANGES} on a node. Thread ownership: the event loop only. */
-final class ChangeRead extends RespPageRead<ChangeResult> {
+final class ChangeRead extends EntryPageRead<ChangeResult> {
   private static final int CURSOR_BYTES_PER_NODE = 48;
   private static final int EXPIRY_BYTES_PER_SIBLING = 24;
 
@@ -22,8 +23,9 @@ final class ChangeRead extends RespPageRead<ChangeResult> {
       Session session,
       Call call,
       ChangeQuery query,
-      boolean showsExpiry) {
-    super(loop, session, call, query.blockMs());
+      boolean showsExpiry,
+      Projection projection) {
+    super(loop, session, call, query.blockMs(), projection);
     this.service = service;
     this.query = query;
     this.showsExpiry = showsExpiry;
@@ -46,11 +48,12 @@ final class ChangeRead extends RespPageRead<ChangeResult> {
 
   @Override
   ReplyWriter describePage(ChangeResult page) {
+    List<RangeResult.Entry> entries = projectEntries(page.entries());
     return ReplyWriter.ofArray(
         ReplyWriter.ofText(page.cursor().encodeToken()),
         showsExpiry
-            ? ReplyWriter.ofArray(page.entries().stream().map(ChangeRead::describeEntry).toList())
-            : RangeRead.describeEntries(page.entries()));
+            ? ReplyWriter.ofArray(entries.stream().map(ChangeRead::describeEntry).toList())
+            : RangeRead.describeEntries(entries));
   }
 
   private static ReplyWriter describeEntry(RangeResult.Entry entry) {

@@ -19,9 +19,9 @@ enum Command {
   KV_MGETSTALE(Kind.READ, 1, Integer.MAX_VALUE),
   KV_DEL(Kind.WRITE, 1, 11),
   GET(Kind.READ, 1, 1),
-  KV_RANGE(Kind.READ, 1, 13),
-  KV_SCAN(Kind.KEYLESS_READ, 0, 10),
-  KV_CHANGES(Kind.KEYLESS_READ, 1, 11),
+  KV_RANGE(Kind.READ, 1, 15),
+  KV_SCAN(Kind.KEYLESS_READ, 0, 12),
+  KV_CHANGES(Kind.KEYLESS_READ, 1, 13),
   KV_LOCAL(Kind.READ, 1, 1),
   KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
   KV_REPLICAS(Kind.READ, 1, 1),
@@ -141,6 +141,13 @@ enum Command {
 
   boolean accessesData() {
     return hasKey() || kind == Kind.KEYLESS_READ;
+  }
+
+  boolean acceptsFields() {
+    return switch (this) {
+      case KV_MGET, KV_MGETSTALE, KV_RANGE, KV_SCAN, KV_CHANGES -> true;
+      default -> false;
+    };
   }
 
   boolean hasKey() {

@@ -9,6 +9,7 @@ import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.server.config.Authenticator;
 import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.Arguments;
+import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,9 @@ record CommandDispatcher(
     }
     if (command == Command.KV_SCAN || command == Command.KV_CHANGES) {
       requestBytes += ScanOptions.estimateQueryBytes(command, arguments);
+    }
+    if (command != null && command.acceptsFields()) {
+      requestBytes += FieldSelection.estimateHeapBytes(arguments);
     }
     for (byte[] argument : arguments) {
       requestBytes += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;

@@ -9,12 +9,14 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.FieldsKeyword;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataBackend;
+import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.WriteArguments;
 import io.netty.buffer.ByteBuf;
@@ -53,6 +55,7 @@ final class DataCommands {
 
   private final EventLoop loop;
   private final DataBackend backend;
+  private final ProjectionQueue projections;
 
   /** Null if {@link #backend} keeps the order of the writes to a key. */
   private final @Nullable WriterQueues writerQueues;
@@ -65,6 +68,19 @@ final class DataCommands {
     this.writerQueues = writerQueues;
     this.loop = loop;
     this.backend = backend;
+    projections = new ProjectionQueue(loop);
+  }
+
+  /** {@code fieldList} is null without the option {@code FIELDS}. */
+  EntryPageRead.Projection parseProjection(byte @Nullable [] fieldList) {
+    return new EntryPageRead.Projection(projections, FieldSelection.parseOption(fieldList));
+  }
+
+  /** Returns how many arguments of a {@code KV.MGET} are keys. They start at index 1. */
+  static int countMultiReadKeys(byte[][] arguments) {
+    boolean hasFields =
+        arguments.length > 3 && FieldsKeyword.matchesKey(arguments[arguments.length - 2]);
+    return arguments.length - (hasFields ? 3 : 1);
   }
 
   /** {@code value} is null for a delete. */
@@ -101,7 +117,10 @@ final class DataCommands {
     if (!admitCall(session, call)) {
       return QUEUE_FULL;
     }
-    var replies = new ReplyWriter[arguments.length - 1];
+    var replies = new ReplyWriter[countMultiReadKeys(arguments)];
+    FieldSelection fields =
+        FieldSelection.parseOption(
+            replies.length == arguments.length - 1 ? null : arguments[arguments.length - 1]);
     int[] remainingCount = {replies.length};
     var window = new MultiReadWindow();
     var progress = new Progress(call.receipt.deadlineStartNanos());
@@ -112,7 +131,7 @@ final class DataCommands {
               reply -> {
                 replies[index] = reply;
                 if (--remainingCount[0] == 0) {
-                  session.replies.finishCall(call, ReplyWriter.ofArray(replies));
+                  finishMultiRead(session, call, replies, fields);
                 }
               };
           return new MultiKeyRead(
@@ -125,6 +144,26 @@ final class DataCommands {
               progress);
         });
     return null;
+  }
+
+  private void finishMultiRead(
+      Session session, Call call, ReplyWriter[] replies, @Nullable FieldSelection fields) {
+    if (fields == null) {
+      session.replies.finishCall(call, ReplyWriter.ofArray(replies));
+      return;
+    }
+    projections.submitProjection(
+        session,
+        () ->
+            ReplyWriter.ofArray(
+                Arrays.stream(replies).map(it -> projectReply(it, fields)).toList()),
+        reply -> session.replies.finishCall(call, reply));
+  }
+
+  private static ReplyWriter projectReply(ReplyWriter reply, FieldSelection fields) {
+    return reply instanceof ResultReply read
+        ? describeResult(fields.projectResult(read.result()))
+        : reply;
   }
 
   @Nullable ReplyWriter startPageRead(RespPageRead<?> read) {
@@ -426,8 +465,13 @@ final class DataCommands {
   }
 
   static CompositeReply describeResult(ReadResult result) {
-    ReadSource source = result.source(); // The last part must not keep the values on the heap.
-    return visitor -> {
+    return new ResultReply(result);
+  }
+
+  private record ResultReply(ReadResult result) implements CompositeReply {
+    @Override
+    public void visitParts(Consumer<ReplyWriter> visitor) {
+      ReadSource source = result.source(); // The last part must not keep the values on the heap.
       visitor.accept(
           (output, version) -> {
             RespWriter.writeArrayHeader(output, 3);
@@ -438,12 +482,16 @@ final class DataCommands {
         visitor.accept((output, version) -> writeSibling(output, version, sibling));
       }
       visitor.accept((output, version) -> RespWriter.writeBulkString(output, source.name()));
-    };
+    }
   }
 
   private static void writeSibling(ByteBuf output, RespVersion version, Version sibling) {
     RespWriter.writeArrayHeader(output, 4);
-    RespWriter.writeBulkString(output, Objects.requireNonNull(sibling.value()));
+    if (sibling.value() == null) {
+      RespWriter.writeNull(output, version); // FIELDS has found no JSON.
+    } else {
+      RespWriter.writeBulkString(output, sibling.value());
+    }
     if (sibling.dot().actor().isWriter()) {
       RespWriter.writeBulkString(output, sibling.dot().actor().id());
       RespWriter.writeBulkDecimal(output, sibling.dot().sequence());

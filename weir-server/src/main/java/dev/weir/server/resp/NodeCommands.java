@@ -40,10 +40,22 @@ final class NodeCommands implements EndpointCommands {
       case DIRECT_DICTIONARY -> direct.setDictionary(session, arguments[1]);
       case KV_RANGE ->
           data.startPageRead(
-              new RangeRead(loop, service, session, call, RangeRead.parseQuery(arguments)));
+              new RangeRead(
+                  loop,
+                  service,
+                  session,
+                  call,
+                  RangeRead.parseQuery(arguments),
+                  data.parseProjection(RangeRead.findFieldList(arguments))));
       case KV_SCAN ->
           data.startPageRead(
-              new RangeRead(loop, service, session, call, ScanOptions.parseQuery(arguments)));
+              new RangeRead(
+                  loop,
+                  service,
+                  session,
+                  call,
+                  ScanOptions.parseQuery(arguments),
+                  data.parseProjection(ScanOptions.findScanFieldList(arguments))));
       case KV_HOTKEYS ->
           ReplyWriter.ofArray(
               service.getHotKeys().listKeys().stream().map(NodeCommands::describeHotKey).toList());
@@ -55,7 +67,8 @@ final class NodeCommands implements EndpointCommands {
                   session,
                   call,
                   ScanOptions.parseChangeQuery(arguments),
-                  ScanOptions.hasExpiryOption(arguments)));
+                  ScanOptions.hasExpiryOption(arguments),
+                  data.parseProjection(ScanOptions.findChangeFieldList(arguments))));
       case KV_REPLICAS -> cluster.listReplicas(arguments[1]);
       default -> throw new IllegalArgumentException("not an endpoint command: " + command);
     };

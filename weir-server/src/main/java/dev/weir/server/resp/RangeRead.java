@@ -7,17 +7,24 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code KV.RANGE} or {@code KV.SCAN}. Thread ownership: the event loop only. */
-final class RangeRead extends RespPageRead<RangeResult> {
+final class RangeRead extends EntryPageRead<RangeResult> {
   private static final List<String> OPTIONS =
-      List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR");
+      List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR", "FIELDS");
 
   private final DataService service;
   private final PageQuery query;
 
-  RangeRead(EventLoop loop, DataService service, Session session, Call call, PageQuery query) {
-    super(loop, session, call, /* blockMs= */ 0);
+  RangeRead(
+      EventLoop loop,
+      DataService service,
+      Session session,
+      Call call,
+      PageQuery query,
+      Projection projection) {
+    super(loop, session, call, /* blockMs= */ 0, projection);
     this.service = service;
     this.query = query;
   }
@@ -27,6 +34,10 @@ final class RangeRead extends RespPageRead<RangeResult> {
     return new RangeArguments(
             arguments[1], values[0], values[1], values[2], values[3], values[4], values[5])
         .toQuery();
+  }
+
+  static byte @Nullable [] findFieldList(byte[][] arguments) {
+    return CommandOptions.parseOptions(OPTIONS, arguments, 2)[OPTIONS.indexOf("FIELDS")];
   }
 
   @Override
@@ -44,7 +55,7 @@ final class RangeRead extends RespPageRead<RangeResult> {
     String cursor = RangeArguments.encodeCursor(page);
     return ReplyWriter.ofArray(
         cursor == null ? ReplyWriter.NULL : ReplyWriter.ofText(cursor),
-        describeEntries(page.entries()));
+        describeEntries(projectEntries(page.entries())));
   }
 
   static ReplyWriter describeEntries(List<RangeResult.Entry> entries) {

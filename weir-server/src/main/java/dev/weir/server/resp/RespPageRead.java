@@ -5,6 +5,7 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A read of keys that its command does not name. Thread ownership: the event loop only. */
 abstract class RespPageRead<T> extends KeySequencer.Operation implements ResultCallback<T> {
@@ -29,6 +30,11 @@ abstract class RespPageRead<T> extends KeySequencer.Operation implements ResultC
   abstract long estimateReplyBytes(T page);
 
   abstract ReplyWriter describePage(T page);
+
+  /** Passes the reply for {@code page}, whose bytes are reserved, to {@code receiver}. */
+  void buildReply(T page, Consumer<ReplyWriter> receiver) {
+    receiver.accept(describePage(page));
+  }
 
   @Override
   final void start() {
@@ -59,10 +65,11 @@ abstract class RespPageRead<T> extends KeySequencer.Operation implements ResultC
     session.progress.recordSuccess(getStartedNanos(), loop.getNanos());
     long replyBytes = estimateReplyBytes(page);
     session.sequencer.recordResult(replyBytes);
-    finishRead(
-        session.replies.tryReserve(call, replyBytes)
-            ? describePage(page)
-            : ReplyQueue.REPLIES_FULL);
+    if (session.replies.tryReserve(call, replyBytes)) {
+      buildReply(page, this::finishRead);
+    } else {
+      finishRead(ReplyQueue.REPLIES_FULL);
+    }
   }
 
   @Override

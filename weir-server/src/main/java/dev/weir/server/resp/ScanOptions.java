@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of {@code KV.SCAN} and {@code KV.CHANGES}. */
 final class ScanOptions {
   private static final List<String> SCAN_NAMES =
-      List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT");
+      List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT", "FIELDS");
   private static final List<String> CHANGE_NAMES =
-      List.of("SLOTS", "MATCH", "LIMIT", "BLOCK", "WITHEXPIRY");
+      List.of("SLOTS", "MATCH", "LIMIT", "BLOCK", "WITHEXPIRY", "FIELDS");
 
   private final List<String> names;
   private final byte[][] arguments;
@@ -51,6 +51,14 @@ final class ScanOptions {
       }
     }
     return queryBytes;
+  }
+
+  static byte @Nullable [] findScanFieldList(byte[][] arguments) {
+    return new ScanOptions(SCAN_NAMES, arguments, 1).getArgument("FIELDS", 1);
+  }
+
+  static byte @Nullable [] findChangeFieldList(byte[][] arguments) {
+    return new ScanOptions(CHANGE_NAMES, arguments, 2).getArgument("FIELDS", 1);
   }
 
   static boolean hasExpiryOption(byte[][] arguments) {
