@@ -1,4 +1,4 @@
-"""A running cluster, as clients and operators reach it: RESP, HTTP and the command line."""
+"""The cluster under test: its members, its slot table and the outages that the check has injected."""
 
 import asyncio
 import binascii
@@ -8,10 +8,10 @@ import random
 import ssl
 import subprocess
 import time
-import urllib.request
 from dataclasses import dataclass
 
-from resp import Connection, encode_command
+from harness.resp import encode_command
+from harness.running_cluster import RunningCluster
 
 SLOT_COUNT = 16384
 STREAM_LIMIT_BYTES = 1 << 26
@@ -46,7 +46,7 @@ class Outage:
     end: float = math.inf
 
 
-class Cluster:
+class Cluster(RunningCluster):
     """`addresses` maps node names to (host, client port). `environment` holds the passwords and the trust file."""
 
     client_name = "RESP"
@@ -59,12 +59,13 @@ class Cluster:
         self.paused_names = set()
         self.outages = []
         self.environment = environment
-        self.password = environment.get("WEIR_PASSWORD")
+        self.password = environment.get("WEIR_PASSWORD") or None
+        self.operator_password = environment.get("WEIR_OPERATOR_PASSWORD")
         trust_file = environment.get("WEIR_TRUST_FILE")
         self.tls_context = ssl.create_default_context(cafile=trust_file) if trust_file else None
-        self.opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
-        )
+
+    def get_address(self, name):
+        return self.addresses[name]
 
     def start_outage(self, name):
         now = time.monotonic()
@@ -82,14 +83,11 @@ class Cluster:
         names = self.fetch_member_names()
         self.members[:] = [name for name in self.members if name in names]
 
-    def open_connection(self, address, timeout_seconds):
-        return Connection(address, timeout_seconds, self.tls_context, self.password)
-
     async def open_stream(self, address, *commands):
         """Returns an authenticated asyncio reader and writer, after each of `commands` was answered with OK."""
         reader, writer = await asyncio.open_connection(*address, ssl=self.tls_context, limit=STREAM_LIMIT_BYTES)
         for command in [*([("AUTH", self.password)] if self.password else []), *commands]:
-            writer.write(encode_command(*command))
+            writer.write(encode_command(command))
             if (reply := await reader.readline()) != b"+OK\r\n":
                 raise ConnectionError(f"{address} answered {command[0]} with {reply}")
         return reader, writer
@@ -105,21 +103,19 @@ class Cluster:
         host, port = self.addresses[name]
         return self.run_weir(*arguments, "--host", f"{host}:{port}", expect_success=expect_success)
 
-    def fetch_json(self, name, path, timeout_seconds=10, method="GET"):
-        host, port = self.addresses[name]
-        url = f"{'https' if self.tls_context else 'http'}://{host}:{port + 1}{path}"
-        password = self.environment.get("WEIR_OPERATOR_PASSWORD")
-        headers = {"Authorization": f"Bearer {password}"} if password else {}
-        request = urllib.request.Request(url, headers=headers, method=method)
-        with self.opener.open(request, timeout=timeout_seconds) as response:
-            return json.load(response)
+    def fetch_json(self, name, path, timeout_s=10, method="GET"):
+        """Raises OSError unless the request succeeds."""
+        status, body = self.send_http(name, method, path, timeout_s=timeout_s)
+        if status >= 300:
+            raise OSError(f"{name} answered {method} {path} with status={status}: {body[:200]}")
+        return json.loads(body)
 
     def fetch_slot_table(self):
         """Returns the replicas' addresses for each slot, from the first member that has a ring."""
         for name in random.sample(self.members, len(self.members)):
             try:
-                with self.open_connection(self.addresses[name], 1) as connection:
-                    ranges = connection.run_command("CLUSTER", "SLOTS")
+                with self.open_connection(name, timeout_s=1) as connection:
+                    ranges = connection.execute_command("CLUSTER", "SLOTS")
             except OSError:
                 continue
             if isinstance(ranges, list) and ranges:

@@ -44,7 +44,7 @@ def check_state(history, last_entry, key, page, is_converged):
 def check_feed_log(log, histories, conditions):
     for error in log.errors:
         if error.code not in RETRYABLE_ERROR_CODES:
-            yield Violation("refused cursor", f"{log.name}: {error.message}")
+            yield Violation("refused cursor", f"{log.name}: {error}")
     for node in sorted(log.redirecting_nodes & log.final_members):
         yield Violation("refused cursor", f"{log.name}: MOVED from the member {node}")
     ok_writes = (write for history in histories.values() for write in history.writes if write.outcome == "OK")

@@ -10,7 +10,7 @@ from array import array
 
 from cluster import compute_slot
 from fleet import HISTORY_INTERVAL, OUTCOMES, WRITER, FleetLog
-from resp import encode_command
+from harness.resp import encode_command
 
 MAXIMUM_RUN_SECONDS = 7200
 REPORT_INTERVAL_SECONDS = 10
@@ -56,7 +56,7 @@ class NodeConnection:
 
     def queue_command(self, sequence, *command):
         self.pending[next(self.indexes)] = sequence
-        self.output.append(encode_command(*command))
+        self.output.append(encode_command(command))
 
     def flush_output(self, now, is_ping_due):
         if self.writer is None:

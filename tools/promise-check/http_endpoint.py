@@ -5,7 +5,8 @@ import json
 from base64 import b64decode
 from urllib.parse import quote, urlencode
 
-from resp import ErrorReply
+from harness.resp import ErrorReply
+from harness.running_cluster import open_http_connection
 
 
 def format_request(command, key, *arguments):
@@ -30,7 +31,7 @@ def convert_read(body):
 
 def convert_reply(body):
     if "error" in body:
-        return ErrorReply(body["error"], f"{body['error']} {body['message']}")
+        return ErrorReply(f"{body['error']} {body['message']}")
     if "entries" in body:
         entries = [[b64decode(entry["key"]), convert_read(entry)] for entry in body["entries"]]
         # A page of the change feed gets `caught_up` as a third element, which RESP lacks.
@@ -42,10 +43,7 @@ class HttpConnection:
     """Network failures raise OSError; error replies are returned."""
 
     def __init__(self, address, timeout_seconds, tls_context, password):
-        if tls_context:
-            self.connection = http.client.HTTPSConnection(*address, timeout=timeout_seconds, context=tls_context)
-        else:
-            self.connection = http.client.HTTPConnection(*address, timeout=timeout_seconds)
+        self.connection = open_http_connection(address, timeout_seconds, tls_context)
         self.connection.connect()
         self.socket = self.connection.sock
         self.headers = {"Authorization": f"Bearer {password}"} if password else {}
@@ -53,7 +51,7 @@ class HttpConnection:
     def close(self):
         self.connection.close()
 
-    def run_command(self, *arguments):
+    def execute_command(self, *arguments):
         try:
             self.connection.request(*format_request(*arguments), self.headers)
             return convert_reply(json.load(self.connection.getresponse()))
@@ -70,6 +68,5 @@ class HttpEndpoint:
         self.cluster = cluster
         self.addresses, self.members, self.paused_names = cluster.addresses, cluster.members, cluster.paused_names
 
-    def open_connection(self, address, timeout_seconds):
-        host, client_port = address
-        return HttpConnection((host, client_port + 1), timeout_seconds, self.cluster.tls_context, self.cluster.password)
+    def open_connection(self, node, timeout_s):
+        return HttpConnection(self.addresses[node], timeout_s, self.cluster.tls_context, self.cluster.password)

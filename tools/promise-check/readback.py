@@ -9,7 +9,7 @@ from collections import Counter, deque
 from cluster import compute_slot
 from fleet import ABSENT, FAILED, INVALID
 from history import Read, build_histories
-from resp import ErrorReply, encode_command, read_reply
+from harness.resp import ErrorReply, encode_command, read_reply
 from workload import parse_read
 
 CONVERGENCE_SECONDS = 60
@@ -46,10 +46,10 @@ class NodeReader:
         if self.writer is None:
             self.reader, self.writer = await self.cluster.open_stream(self.address)
         if self.command == READ_SEQUENCE:
-            commands = [encode_command(self.command, *keys)]
+            commands = [encode_command([self.command, *keys])]
         else:
             commands = [self.template % (len(key), key) for key in map(str.encode, keys)]
-        self.writer.write(b"".join([*commands, encode_command("ECHO", self.terminator)]))
+        self.writer.write(b"".join([*commands, encode_command(["ECHO", self.terminator])]))
         stream = io.BytesIO(await self.reader.readuntil(self.terminator + b"\r\n"))
         replies = [read_reply(stream) for _ in commands]
         if self.command == READ_SEQUENCE:
@@ -66,7 +66,7 @@ class NodeReader:
             keys += [*self.retry_keys, *self.unread_keys]
             self.retry_keys.clear()
             self.unread_keys.clear()
-            reply = ErrorReply("DISCONNECTED", repr(error))
+            reply = ErrorReply(f"DISCONNECTED {error!r}")
             return [(key, reply) for key in keys]
 
     def close(self):
@@ -111,7 +111,7 @@ class CopyReader:
             start = time.monotonic()
             for key, reply in await node.read_batch():
                 if isinstance(reply, ErrorReply):
-                    self.error_counts[node.address, reply.message] += 1
+                    self.error_counts[node.address, str(reply)] += 1
                 copies = self.results[key]
                 if node.address in copies and copies[node.address] is None:
                     result = copies[node.address] = self.parse_reply(key, start, reply)

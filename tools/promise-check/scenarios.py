@@ -11,7 +11,7 @@ from cluster import wait_until
 from faults import Faults, race_abort_with_force
 from readback import CONVERGENCE_SECONDS
 from record import BACKUP_SLOT_COUNT, TripleFault
-from resp import ErrorReply
+from harness.resp import ErrorReply
 
 BASELINE_SECONDS = 20
 SAMPLE_SECONDS = 10
@@ -90,11 +90,11 @@ def write_to_isolated_node(cluster, record):
     """With all nodes but one paused, each write of a long pipeline must fail in time."""
     faults = Faults(cluster, record, random.Random())
     with ExitStack() as stack:
-        connection = stack.enter_context(cluster.open_connection(cluster.addresses[cluster.members[0]], 10))
+        connection = stack.enter_context(cluster.open_connection(cluster.members[0], timeout_s=10))
         for name in cluster.members[1:]:
             stack.enter_context(faults.pause_node(name))
         start = time.monotonic()
-        replies = connection.run_pipeline([("KV.PUT", f"isolated-{index}", "v") for index in range(2000)], 2000)
+        replies = connection.execute_pipeline([("KV.PUT", f"isolated-{index}", "v") for index in range(2000)])
         record.isolated_seconds = time.monotonic() - start
     record.isolated_outcomes = [reply.code if isinstance(reply, ErrorReply) else reply for reply in replies]
 

@@ -5,7 +5,7 @@ import unittest
 from feed import FeedLog, FeedPage
 from history import Conditions, Read, Write
 from record import Record, check_change_feed
-from resp import ErrorReply
+from harness.resp import ErrorReply
 
 
 def create_write(sequence, outcome="OK", is_delete=False, ttl_seconds=None):
@@ -62,11 +62,11 @@ class FeedTest(unittest.TestCase):
 
     def test_reports_refused_cursor_and_incomplete_feed(self):
         arguments = [create_write(1)], create_page(15, [1])
-        self.assertEqual(list_violations(*arguments, errors=[ErrorReply("UNAVAILABLE", "")]), [])
-        self.assertEqual(list_violations(*arguments, errors=[ErrorReply("CURSOREXPIRED", "")]), ["refused cursor"])
+        self.assertEqual(list_violations(*arguments, errors=[ErrorReply("UNAVAILABLE")]), [])
+        self.assertEqual(list_violations(*arguments, errors=[ErrorReply("CURSOREXPIRED")]), ["refused cursor"])
         self.assertEqual(list_violations(*arguments, is_complete=False), ["incomplete feed"])
 
     def test_accepts_moved_only_from_a_removed_node(self):
-        options = {"errors": [ErrorReply("MOVED", "")], "redirecting_nodes": {"n1"}}
+        options = {"errors": [ErrorReply("MOVED")], "redirecting_nodes": {"n1"}}
         self.assertEqual(list_violations([], **options, final_members={"n0"}), [])
         self.assertEqual(list_violations([], **options, final_members={"n0", "n1"}), ["refused cursor"])

@@ -7,7 +7,7 @@ from unittest.mock import patch
 from history import Conditions, Read, Write, check_history
 from ranges import RangeRead, check_pages, expand_ranges
 from record import Record, check_ranges
-from resp import ErrorReply
+from harness.resp import ErrorReply
 from workload import Client, Workload
 
 
@@ -48,9 +48,9 @@ class RangeTest(unittest.TestCase):
 
     def test_reports_incomplete_final_range_read(self):
         self.assertEqual(list_final_violations([None, []]), [])
-        for reply in (None, *(ErrorReply(code, "") for code in ("UNAVAILABLE", "UNSENT", "UNSUPPORTED"))):
+        for reply in (None, *(ErrorReply(code) for code in ("UNAVAILABLE", "UNSENT", "UNSUPPORTED"))):
             self.assertIn("failed read", list_final_violations(reply), reply)
-        self.assertNotIn("failed read", list_final_violations(ErrorReply("UNSUPPORTED", ""), may_lack_commands=True))
+        self.assertNotIn("failed read", list_final_violations(ErrorReply("UNSUPPORTED"), may_lack_commands=True))
 
     def test_reports_wrong_order_bounds_and_limit(self):
         self.assertEqual(list_violations("cb", "d"), ["range order"])

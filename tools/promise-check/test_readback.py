@@ -8,7 +8,7 @@ import unittest
 
 from cluster import SLOT_COUNT, Cluster
 from readback import BATCH_SIZE, READ_COPY, RETRY_INTERVAL_SECONDS, read_copies
-from resp import read_reply
+from harness.resp import read_reply
 
 
 class ReplicaHandler(socketserver.StreamRequestHandler):

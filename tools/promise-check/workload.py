@@ -14,7 +14,7 @@ from cluster import get_hash_tag
 from history import ACKNOWLEDGED, JAVA_CLIENT, Read, Write
 from http_endpoint import HttpEndpoint
 from ranges import RangeRead
-from resp import ErrorReply
+from harness.resp import ErrorReply
 
 # A read without a quorum blocks its client, so many slow clients record more during a fault than a few fast ones.
 CLIENT_COUNT = 48
@@ -123,7 +123,7 @@ class Workload:
 
     def record_ring(self):
         try:
-            ring = self.cluster.fetch_json(random.choice(self.cluster.members[:]), "/v1/ring", 0.5)
+            ring = self.cluster.fetch_json(random.choice(self.cluster.members[:]), "/v1/ring", timeout_s=0.5)
         except (OSError, http.client.HTTPException):
             return
         time.sleep(0.05)
@@ -185,20 +185,20 @@ class Client:
             self.connections.pop(node).close()
         try:
             if node not in self.connections:
-                self.connections[node] = cluster.open_connection(cluster.addresses[node], CLIENT_TIMEOUT_SECONDS)
-            return node, self.connections[node].run_command(*arguments)
+                self.connections[node] = cluster.open_connection(node, timeout_s=CLIENT_TIMEOUT_SECONDS)
+            return node, self.connections[node].execute_command(*arguments)
         except OSError as error:
             if isinstance(error, TimeoutError) and self.avoids_paused_nodes:
                 self.retry_times[node] = time.monotonic() + CLIENT_TIMEOUT_SECONDS
             if node not in self.connections:
-                return node, ErrorReply("UNSENT", str(error))
+                return node, ErrorReply(f"UNSENT {error}")
             self.connections.pop(node).close()
             return node, None
 
     def record_failed_read(self, command, key, start, node, reply, allows_stale=False):
         if reply and reply.code == "UNSUPPORTED":
             return
-        request, error = f"{self.endpoint.client_name} {command}", reply.message if reply else "no reply"
+        request, error = f"{self.endpoint.client_name} {command}", str(reply) if reply else "no reply"
         self.workload.failed_reads.append(FailedRead(key, start, time.monotonic(), node, request, error, allows_stale))
 
     def send_read(self, key, *options):
@@ -273,7 +273,7 @@ class Client:
         write.node, reply = self.send_command(*command)
         outcome = reply or "UNKNOWN"
         if isinstance(reply, ErrorReply):
-            outcome, write.error_message = reply.code, reply.message
+            outcome, write.error_message = reply.code, str(reply)
         # The Java client reports its own timeout as UNAVAILABLE.
         write.has_unanswered_attempt |= outcome == "UNKNOWN" or (outcome, write.node) == ("UNAVAILABLE", JAVA_CLIENT)
         return outcome

@@ -16,8 +16,9 @@ import sys
 import threading
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.history_files import get_free_mib, mount_volumes
+from harness.scenario import (
     build_keys,
     build_put,
     execute_commands,
@@ -27,8 +28,7 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.history_files import get_free_mib, mount_volumes
-from lib.volumes import enter_mount_namespace
+from harness.volumes import enter_mount_namespace
 
 NODE_COUNT = 9
 RATE = int(os.environ.get("RATE", 2000))

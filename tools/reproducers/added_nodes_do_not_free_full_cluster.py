@@ -15,9 +15,9 @@ import subprocess
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.volumes import VALUE_BYTES, enter_mount_namespace, fill_volumes
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.volumes import VALUE_BYTES, enter_mount_namespace, fill_volumes
 
 NODE_COUNT = int(os.environ.get("NODE_COUNT", 4))
 ADDED_NODE_COUNT = int(os.environ.get("ADDED_NODE_COUNT", 2))

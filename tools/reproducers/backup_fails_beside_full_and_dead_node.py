@@ -10,10 +10,10 @@ import signal
 import subprocess
 import time
 
-from lib.backup_support import run_weir, write_until_acknowledged
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
-from lib.volumes import enter_mount_namespace
+from harness.backup_support import run_weir, write_until_acknowledged
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
+from harness.volumes import enter_mount_namespace
 
 VOLUME_MIB = 1400
 FREE_MIB = 20

@@ -8,10 +8,10 @@ import os
 import subprocess
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
-from lib.volumes import enter_mount_namespace
-from lib.reports_support import write_until_ok
+from harness.cluster import Cluster
+from harness.reports_support import write_until_ok
+from harness.scenario import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
+from harness.volumes import enter_mount_namespace
 
 
 def run_scenario():

@@ -8,9 +8,9 @@ read all keys again within 60 s. storage.read_error_timeout_ms is 5,000, and sto
 """
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.storage_sectors import BadSector
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.storage_sectors import BadSector
 
 KEYS = build_keys("vehicle", 20000)
 

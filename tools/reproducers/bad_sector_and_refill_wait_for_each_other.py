@@ -11,11 +11,11 @@ every write. storage.checkpoint_interval_ms is 2,000 to shorten the set-up. The 
 import shutil
 import time
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.history_files import NODE_NAMES, execute_until_acknowledged
-from lib.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
-from lib.storage_support import get_option
+from harness.cluster import Cluster, delete_evidence
+from harness.history_files import NODE_NAMES, execute_until_acknowledged
+from harness.scenario import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until
+from harness.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
+from harness.storage_support import get_option
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(8000)]
 DELETED_KEYS = [] if IS_CONTROL else KEYS[::23]

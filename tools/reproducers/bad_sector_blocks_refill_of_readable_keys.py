@@ -11,10 +11,18 @@ n0 returns EIO. n0 must keep that block, but n1 and n2 must get every key that n
 import shutil
 import sys
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import IS_CONTROL, execute_commands, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
-from lib.storage_support import get_option
+from harness.cluster import Cluster, delete_evidence
+from harness.scenario import (
+    IS_CONTROL,
+    execute_commands,
+    log_message,
+    read_keys,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from harness.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
+from harness.storage_support import get_option
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(8000)]
 WAIT_S = get_option("--wait", 90)

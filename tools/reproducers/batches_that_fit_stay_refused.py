@@ -13,9 +13,9 @@ import argparse
 import subprocess
 import time
 
-from lib.clients_java import JavaClient, build_driver_keys
-from lib.harness import build_put, log_message, require_precondition, run_main, wait_until
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.clients_java import JavaClient, build_driver_keys
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import build_put, log_message, require_precondition, run_main, wait_until
 
 APPLICATION_INDEX = 50
 

@@ -4,7 +4,8 @@
 `weir status` reports DISK_ERROR for it, but it answers the metadata leader's poll as working. The control stalls its
 syncs instead. node.absence_timeout_ms is 15 s instead of 10 minutes.
 """
-from lib.harness import (
+from harness.membership_support import NamedHostCluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -14,8 +15,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_faults import BLOCK, READ, SYNC, FaultyDisk
-from lib.membership_support import NamedHostCluster
+from harness.storage_faults import BLOCK, READ, SYNC, FaultyDisk
 
 RESTORATION_TIMEOUT_S = 90
 

@@ -6,10 +6,10 @@ storage.checkpoint_interval_ms=3000 only shortens the time until the keys are in
 """
 import time
 
-from lib.backup_support import run_weir, write_until_acknowledged
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.storage_faults import BLOCK, READ, FaultyDisk
+from harness.backup_support import run_weir, write_until_acknowledged
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
+from harness.storage_faults import BLOCK, READ, FaultyDisk
 
 
 def run_scenario():

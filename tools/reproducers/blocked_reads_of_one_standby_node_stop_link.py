@@ -7,9 +7,9 @@ storage.checkpoint_interval_ms=3000 only shortens the time until the keys are in
 """
 import time
 
-from lib.backup_support import Link, read_values, write_until_acknowledged
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.backup_support import Link, read_values, write_until_acknowledged
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     build_put,
@@ -19,7 +19,7 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.storage_faults import BLOCK, READ, FaultyDisk
+from harness.storage_faults import BLOCK, READ, FaultyDisk
 
 SETTINGS = ["storage.checkpoint_interval_ms=3000"]
 WAIT_TIMEOUT_S = 60

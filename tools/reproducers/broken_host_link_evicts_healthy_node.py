@@ -8,9 +8,9 @@ other host's node once. --control gives n0 and n1 separate hosts, so that one li
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main
 
 ABSENCE_TIMEOUT_S = 15
 SETTINGS = {"node.absence_timeout_ms": ABSENCE_TIMEOUT_S * 1000}

@@ -5,9 +5,9 @@ From 8 members on, the leader's poll travels along a tree. A relay's failure to 
 silence, although the leader and all other members reach it. The script cuts the link between the next two members
 after the leader. The control cuts no link. node.absence_timeout_ms is 30 s instead of 10 minutes.
 """
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.namespaces import enter_private_namespaces
-from lib.membership_support import TopologyCluster
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 NODE_COUNT = 8
 

@@ -8,8 +8,8 @@ Needs 8 idle cores, 10 GiB of memory and 10 GiB under TMPDIR.
 import argparse
 import time
 
-from lib.harness import require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster, sleep_until
+from harness.liveness_cluster import LoadedCluster, sleep_until
+from harness.scenario import require_precondition, run_main
 
 WARM_UP_S = 15
 BASELINE_S = 10

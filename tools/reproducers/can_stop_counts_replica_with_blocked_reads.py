@@ -6,7 +6,8 @@ leaves the disk fault out. Default settings, except for small caches.
 """
 import time
 
-from lib.harness import (
+from harness.membership_support import NamedHostCluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -16,8 +17,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_faults import BLOCK, READ, FaultyDisk
-from lib.membership_support import NamedHostCluster
+from harness.storage_faults import BLOCK, READ, FaultyDisk
 
 
 def run_scenario():

@@ -9,9 +9,9 @@ permits the stop of n1, the script stops it, and every quorum read must still su
 import errno
 import sys
 
-from lib.harness import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import BLOCK, READ, FaultyDisk
-from lib.upgrade_support import HostCluster, stop_host_if_permitted, wait_for_check
+from harness.scenario import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import BLOCK, READ, FaultyDisk
+from harness.upgrade_support import HostCluster, stop_host_if_permitted, wait_for_check
 
 
 def run_scenario():

@@ -7,9 +7,9 @@ disk. It then skips the lag check for n1's partitions too. The control leaves n0
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main
-from lib.namespaces import enter_private_namespaces
-from lib.membership_support import TopologyCluster
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main
 
 HOST_IDS = {0: "h0", 1: "h0", 2: "h1", 3: "h2", 4: "h3"}
 

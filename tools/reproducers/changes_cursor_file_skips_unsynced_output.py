@@ -13,8 +13,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.reports_support import write_until_ok
+from harness.scenario import (
     IS_CONTROL,
     LAUNCHER,
     build_keys,
@@ -24,7 +25,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.reports_support import write_until_ok
 
 
 def find_synced_bytes(trace, output_path):

@@ -13,9 +13,9 @@ import signal
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.feed_support import require_writes
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.feed_support import require_writes
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 CONSUMER_SOURCE = """
 const child = require("node:child_process").spawn(process.argv[1], process.argv.slice(2), { stdio: "pipe" });

@@ -12,17 +12,9 @@ import os
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.feed_support import require_writes
-from lib.harness import (
-    IS_CONTROL,
-    build_keys,
-    build_put,
-    log_message,
-    require_precondition,
-    run_main,
-    wait_until,
-)
+from harness.cluster import Cluster
+from harness.feed_support import require_writes
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 
 def run_scenario():

@@ -13,9 +13,9 @@ import subprocess
 import threading
 import time
 
-from lib.cluster import Cluster
-from lib.feed_support import require_writes
-from lib.harness import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
+from harness.cluster import Cluster
+from harness.feed_support import require_writes
+from harness.scenario import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
 
 KEY_COUNT = 300
 

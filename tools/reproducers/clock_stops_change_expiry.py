@@ -6,9 +6,9 @@ The argument names one of SCENARIOS. --control stops only the processes, so that
 import sys
 import time
 
-from lib.harness import IS_CONTROL, require_precondition, run_main, wait_until
-from lib.history_cluster import FaultCluster, get_values
-from lib.namespaces import enter_private_namespaces
+from harness.history_cluster import FaultCluster, get_values
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, require_precondition, run_main, wait_until
 
 KEYS = [f"key{index}" for index in range(100)]
 MAJORITY, PAIR = [0, 1, 2], [3, 4]

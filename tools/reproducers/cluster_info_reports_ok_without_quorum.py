@@ -7,8 +7,8 @@ Two of three nodes are killed. Health checks such as Spring Boot's read cluster_
 import signal
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     build_keys,
     execute_commands,
     log_message,

@@ -7,8 +7,8 @@ import json
 import os
 import sys
 
-from lib.harness import log_message, require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster
+from harness.liveness_cluster import LoadedCluster
+from harness.scenario import log_message, require_precondition, run_main
 
 
 def run_scenario():

@@ -8,8 +8,8 @@ context gets OK, as the error advises. A new writer's put and a put without a wr
 """
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main
 
 KEY = "depot:7"
 

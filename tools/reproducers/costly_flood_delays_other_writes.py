@@ -11,8 +11,9 @@ import statistics
 import threading
 import time
 
-from lib.cluster import Cluster
-from lib.harness import HOST, build_keys, encode_command, execute_commands, log_message, run_main, write_keys
+from harness.cluster import Cluster
+from harness.resp import HOST, encode_command
+from harness.scenario import build_keys, execute_commands, log_message, run_main, write_keys
 
 KEYS = build_keys("k", 10_000)
 COMMANDS_BY_KIND = {

@@ -6,9 +6,9 @@ permit `node replace --with` for each of its nodes. --control kills only one nod
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 HOST_IDS = {index: f"h{index // 2}" for index in range(8)}
 REPLACEMENTS = {4: 6} if IS_CONTROL else {4: 6, 5: 7}

@@ -11,10 +11,17 @@ It needs root for the volumes, and uses default settings.
 import os
 import time
 
-from lib.harness import IS_CONTROL, execute_commands, log_message, require_precondition, run_main
-from lib.volumes import enter_mount_namespace
-from lib.history_files import build_history_put, execute_until_acknowledged, fill_volumes, get_free_mib, get_store_mib
-from lib.history_files import SmallVolumeCluster, mount_volumes
+from harness.history_files import (
+    SmallVolumeCluster,
+    build_history_put,
+    execute_until_acknowledged,
+    fill_volumes,
+    get_free_mib,
+    get_store_mib,
+    mount_volumes,
+)
+from harness.scenario import IS_CONTROL, execute_commands, log_message, require_precondition, run_main
+from harness.volumes import enter_mount_namespace
 
 VOLUME_MIB = 640
 PHOTO_BYTES, REPORT_BYTES, KEYS_PER_PHOTO = 30_000, 100, 31

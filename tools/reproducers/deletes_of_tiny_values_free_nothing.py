@@ -8,9 +8,9 @@ another node has stored.
 import sys
 import time
 
-from lib import volumes
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness import volumes
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
 
 RECLAIM_TIMEOUT_S = 60
 

@@ -16,9 +16,9 @@ import sys
 import time
 from pathlib import Path
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import BLOCK, READ, SYNC, WRITE, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import BLOCK, READ, SYNC, WRITE, FaultyDisk
 
 JOB_PATHS = {"weir": "/metrics", "weir-cluster": "/metrics/cluster"}
 

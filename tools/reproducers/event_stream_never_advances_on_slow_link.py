@@ -7,10 +7,10 @@ with entries. --control has 512 kbit/s. Needs tc and a network namespace.
 """
 import time
 
-from lib.cluster import Cluster
-from lib.connection import open_socket
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main
-from lib.reports_support import enter_network_namespace, limit_bandwidth, write_until_ok
+from harness.cluster import Cluster
+from harness.reports_support import enter_network_namespace, limit_bandwidth, write_until_ok
+from harness.resp import open_socket
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main
 
 
 def read_first_entries(port, last_event_id):

@@ -11,9 +11,10 @@ import os
 import socket
 import subprocess
 
-from lib.cluster import Cluster
-from lib.guards_cluster import READ_ONLY_PASSWORD, SecuredCluster
-from lib.harness import HOST, IS_CONTROL, log_message, require_precondition, run_main
+from harness.cluster import Cluster
+from harness.guards_cluster import READ_ONLY_PASSWORD, SecuredCluster
+from harness.resp import HOST
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main
 
 
 def request_stream(port, path):

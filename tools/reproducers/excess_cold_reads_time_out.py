@@ -5,10 +5,10 @@ Three restarted nodes take 4 ms for each disk read. The client starts 6,000 read
 
 --control  starts 300.
 """
-from lib.clients_java import JavaClient, build_driver_keys
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import READ, FaultyDisk
+from harness.clients_java import JavaClient, build_driver_keys
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import READ, FaultyDisk
 
 READ_COUNT = 300 if IS_CONTROL else 6000
 READ_DELAY_US = 4000

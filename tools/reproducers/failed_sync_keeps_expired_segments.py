@@ -7,10 +7,10 @@ them. 60 s after the fault ends, n0 must have freed them too. --control has no f
 import errno
 import time
 
-from lib import storage_faults
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.storage_support import MIB
+from harness import storage_faults
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
+from harness.storage_support import MIB
 
 
 def get_value_mib(cluster, name):

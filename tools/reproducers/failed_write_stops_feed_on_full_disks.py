@@ -10,10 +10,10 @@ import shutil
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.feed_support import Consumer, require_writes
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.feed_support import Consumer, require_writes
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
+from harness.volumes import enter_mount_namespace
 
 FULL_NAMES = ["n1", "n2"]
 VOLUME_MIB = 1600

@@ -13,10 +13,10 @@ Only reads of segments are delayed: those use direct I/O, whereas the recent cha
 import sys
 import time
 
-from lib.feed_support import Consumer, require_health, require_writes
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
-from lib.storage_faults import BLOCK, READ, FaultyDisk
+from harness.cluster import Cluster
+from harness.feed_support import Consumer, require_health, require_writes
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, read_keys, require_precondition, run_main
+from harness.storage_faults import BLOCK, READ, FaultyDisk
 
 KEY_COUNT = 30_000
 MAX_STALL_S = 10

@@ -8,9 +8,9 @@ The control erases the two disks before the withdrawal. Default settings.
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.namespaces import enter_private_namespaces
-from lib.membership_support import TopologyCluster
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 NODE_COUNT = 7
 

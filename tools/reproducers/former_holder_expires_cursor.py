@@ -14,9 +14,9 @@ import subprocess
 import sys
 import time
 
-from lib.cluster import Cluster, delete_evidence
-from lib.feed_support import Consumer, require_health, require_writes, wait_for_watermark
-from lib.harness import (
+from harness.cluster import Cluster, delete_evidence
+from harness.feed_support import Consumer, require_health, require_writes, wait_for_watermark
+from harness.scenario import (
     IS_CONTROL,
     LAUNCHER,
     build_keys,
@@ -27,7 +27,7 @@ from lib.harness import (
     require_precondition,
     run_main,
 )
-from lib.volumes import enter_mount_namespace
+from harness.volumes import enter_mount_namespace
 
 PARTITION_COUNT = 8
 SLOT_COUNT = 16384 // PARTITION_COUNT

@@ -13,9 +13,9 @@ import subprocess
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
+from harness.volumes import enter_mount_namespace
 
 SETTINGS = ["tombstone.grace_ms=10000", "node.absence_timeout_ms=10000"]
 HEALTHY_NAMES = ["n0", "n1", "n3", "n4"]

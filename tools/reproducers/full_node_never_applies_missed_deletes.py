@@ -12,8 +12,8 @@ import shutil
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -23,7 +23,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.volumes import VALUE_BYTES, delete_keys, enter_mount_namespace
+from harness.volumes import VALUE_BYTES, delete_keys, enter_mount_namespace
 
 VOLUME_MIB = 1400
 FILLER_MIB = 900

@@ -8,9 +8,9 @@ import contextlib
 import subprocess
 import sys
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.volumes import VALUE_BYTES, enter_mount_namespace
+from harness.cluster import Cluster, delete_evidence
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.volumes import VALUE_BYTES, enter_mount_namespace
 
 VOLUME_MIB = 400
 FULL_NAMES = ["n0", "n1"]

@@ -7,9 +7,9 @@ import contextlib
 import subprocess
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.volumes import enter_mount_namespace
 
 KEYS = build_keys("key", 200)
 

@@ -17,10 +17,10 @@ import time
 import zipfile
 from pathlib import Path
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import execute_commands, log_message, require_precondition, run_main, wait_until
-from lib.history_files import list_run_files
-from lib.operator_tools import get_release_launcher, read_values, require_ok
+from harness.cluster import Cluster, delete_evidence
+from harness.history_files import list_run_files
+from harness.operator_tools import get_release_launcher, read_values, require_ok
+from harness.scenario import execute_commands, log_message, require_precondition, run_main, wait_until
 
 
 DAY_S = 86_400

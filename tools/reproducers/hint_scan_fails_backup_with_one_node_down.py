@@ -10,8 +10,8 @@ import subprocess
 import threading
 import time
 
-from lib.harness import IS_CONTROL, LAUNCHER, build_put, count_reply_codes, log_message, run_main
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import IS_CONTROL, LAUNCHER, build_put, count_reply_codes, log_message, run_main
 
 OUTAGE_S = 120
 STOP = threading.Event()

@@ -7,9 +7,9 @@ disks. `host remove h1 --force` asks for more hosts, so the operator adds two an
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 HOST_IDS = {0: "h0", 1: "h0", 2: "h0", 3: "h0", 4: "h1", 5: "h1", 6: "h2", 7: "h3"}
 DEAD_NODES = [4, 5]

@@ -6,8 +6,8 @@ enlarges storage.value_cache_mib further. The command must either refuse and lea
 
 --control writes a size that fits.
 """
-from lib.harness import IS_CONTROL, log_message, run_main
-from lib.upgrade_support import HostCluster
+from harness.scenario import IS_CONTROL, log_message, run_main
+from harness.upgrade_support import HostCluster
 
 # Explicit sizes keep the result independent of the memory of the machine.
 OTHER_SETTINGS = "storage.state_cache_mib=320\nstorage.key_filter_mib=192\njvm.warm_up=false\n"

@@ -8,10 +8,11 @@ import contextlib
 import signal
 import subprocess
 
-from lib.cluster import Cluster
-from lib.harness import HOST, log_message, require_precondition, run_main, wait_until
-from lib.reports_support import ChildProcess
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.reports_support import ChildProcess
+from harness.resp import HOST
+from harness.scenario import log_message, require_precondition, run_main, wait_until
+from harness.volumes import enter_mount_namespace
 
 
 def mount_path(mounts, path, *arguments):

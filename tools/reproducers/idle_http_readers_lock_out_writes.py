@@ -14,9 +14,9 @@ import http.client
 import sys
 import time
 
-from lib.clients_support import get_reply_code
-from lib.guards_cluster import CLIENT_PASSWORD, READ_ONLY_PASSWORD, SecuredCluster
-from lib.harness import IS_CONTROL, build_put, log_message, require_precondition, run_main
+from harness.clients_support import get_reply_code
+from harness.guards_cluster import CLIENT_PASSWORD, READ_ONLY_PASSWORD, SecuredCluster
+from harness.scenario import IS_CONTROL, build_put, log_message, require_precondition, run_main
 
 USES_RESP = "--resp" in sys.argv
 HAS_IDLE_WRITERS = "--writers" in sys.argv

@@ -14,8 +14,8 @@ import shutil
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     execute_commands,
@@ -26,8 +26,8 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_faults import READ, FaultyDisk
-from lib.storage_support import get_option, list_exited_nodes
+from harness.storage_faults import READ, FaultyDisk
+from harness.storage_support import get_option, list_exited_nodes
 
 KEYS = build_keys("key", 3000)
 FAULT_DURATION_S = 15

@@ -11,8 +11,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from lib.harness import HOST, IS_CONTROL, log_message, require_precondition, run_main, wait_until
-from lib.upgrade_support import HostCluster
+from harness.resp import HOST
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main, wait_until
+from harness.upgrade_support import HostCluster
 
 MANIFEST = Path("deploy/kubernetes/weir.yaml").read_text()
 

@@ -14,8 +14,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from lib.harness import require_precondition, run_main, wait_until
-from lib.namespaces import enter_private_namespaces
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import require_precondition, run_main, wait_until
 
 MANIFEST_DIRECTORY = Path("deploy/kubernetes").resolve()
 POD_NAMES = ["weir-0", "weir-1", "weir-2"]

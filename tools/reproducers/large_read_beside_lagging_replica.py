@@ -9,9 +9,9 @@ import shutil
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import execute_commands, log_message, run_main, wait_until
-from lib.storage_faults import READ, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import execute_commands, log_message, run_main, wait_until
+from harness.storage_faults import READ, FaultyDisk
 
 SIBLING_COUNT = 6
 KEY_COUNT = 20

@@ -15,9 +15,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.cluster import Cluster
-from lib.harness import execute_commands, log_message, run_main
-from lib.storage_faults import ALL_OPERATIONS, BLOCK, READ, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import execute_commands, log_message, run_main
+from harness.storage_faults import ALL_OPERATIONS, BLOCK, READ, FaultyDisk
 
 SIBLING_COUNT = int(os.environ.get("SIBLING_COUNT", 16))
 FAULT_COUNT = 8

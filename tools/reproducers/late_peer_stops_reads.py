@@ -9,9 +9,9 @@ clock that is 1 h slow until the start has finished, and catches up. Then n4 sto
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main
 
 IS_ROLLBACK = "--rollback" in sys.argv
 

@@ -13,11 +13,11 @@ import shutil
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, build_put, execute_commands, log_message, run_main
-from lib.history_files import mount_volumes
-from lib.storage_support import get_option
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.history_files import mount_volumes
+from harness.scenario import IS_CONTROL, build_keys, build_put, execute_commands, log_message, run_main
+from harness.storage_support import get_option
+from harness.volumes import enter_mount_namespace
 
 RATE, BATCH_SIZE, SAMPLE_INTERVAL_S = 2000, 200, 10
 VOLUME_MIB, OUTAGE_S = get_option("--volume-mib", 600), get_option("--outage", 280)

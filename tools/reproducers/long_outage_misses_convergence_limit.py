@@ -8,8 +8,8 @@ Needs 8 idle cores, 8 GiB of memory and 13 GiB under TMPDIR.
 import signal
 import time
 
-from lib.harness import run_main
-from lib.liveness_cluster import LoadedCluster, sleep_until
+from harness.liveness_cluster import LoadedCluster, sleep_until
+from harness.scenario import run_main
 
 WARM_UP_S = 10
 OUTAGE_S = 60

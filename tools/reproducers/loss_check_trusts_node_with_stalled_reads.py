@@ -10,9 +10,9 @@ import signal
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import BLOCK, READ, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import BLOCK, READ, FaultyDisk
 
 
 def run_scenario():

@@ -16,11 +16,19 @@ import subprocess
 import threading
 import time
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, build_put, execute_commands, log_message, require_precondition, run_main, wait_until
-from lib.history_files import mount_volumes
-from lib.storage_support import get_option
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.history_files import mount_volumes
+from harness.scenario import (
+    build_keys,
+    build_put,
+    execute_commands,
+    log_message,
+    require_precondition,
+    run_main,
+    wait_until,
+)
+from harness.storage_support import get_option
+from harness.volumes import enter_mount_namespace
 
 SMALL_HEAP_NAMES = ["n2", "n3", "n4", "n5"]
 HEAP_MIB = get_option("--heap", 26)

@@ -12,8 +12,8 @@ import shutil
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -23,7 +23,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.volumes import enter_mount_namespace
+from harness.volumes import enter_mount_namespace
 
 LOW_NAMES = ["n1", "n2"]
 VOLUME_MIB = 1600

@@ -4,9 +4,9 @@ import sys
 import time
 
 from clock_stops_change_expiry import KEYS, MAJORITY, PAIR, check_values, set_wall_clocks, start_hosts, write_values
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main
-from lib.history_cluster import FaultCluster, get_values
-from lib.namespaces import enter_private_namespaces
+from harness.history_cluster import FaultCluster, get_values
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main
 
 
 def stop_hosts(cluster, indexes):

@@ -3,8 +3,8 @@
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import execute_commands, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.scenario import execute_commands, require_precondition, run_main, wait_until
 
 
 def run_scenario():

@@ -10,8 +10,8 @@ after that one, and nothing after the writer's delete.
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     count_reply_codes,

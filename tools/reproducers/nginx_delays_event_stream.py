@@ -10,9 +10,9 @@ import shutil
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.connection import open_socket
-from lib.harness import HOST, IS_CONTROL, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.resp import HOST, open_socket
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main, wait_until
 
 CONFIGURATION = """daemon off; master_process off; pid {0}/nginx.pid; events {{}}
 http {{ access_log off; client_body_temp_path {0}/body; proxy_temp_path {0}/proxy; fastcgi_temp_path {0}/fastcgi;

@@ -7,9 +7,9 @@ write must be on three of its replicas, and the watermarks must have advanced. -
 import collections
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 ABSENCE_TIMEOUT_S = 20
 SETTINGS = {"node.absence_timeout_ms": ABSENCE_TIMEOUT_S * 1000, "tombstone.grace_ms": 5000}

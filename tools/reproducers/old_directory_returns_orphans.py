@@ -11,7 +11,9 @@ No key may then have sequence 1, but all do (docs/guarantees.md has this limit).
 import sys
 import time
 
-from lib.harness import (
+from harness.history_cluster import FaultCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import (
     build_keys,
     build_put,
     count_reply_codes,
@@ -20,8 +22,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.history_cluster import FaultCluster
-from lib.namespaces import enter_private_namespaces
 
 
 def run_scenario():

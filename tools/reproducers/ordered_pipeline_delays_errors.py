@@ -12,8 +12,9 @@ import threading
 import time
 from collections import Counter
 
-from lib.harness import HOST, log_message, require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster
+from harness.liveness_cluster import LoadedCluster
+from harness.resp import HOST
+from harness.scenario import log_message, require_precondition, run_main
 
 MAX_WAIT_S = 10
 

@@ -9,10 +9,10 @@ import collections
 import threading
 import time
 
-from lib.cluster import Cluster
-from lib.connection import open_socket
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.reports_support import write_until_ok
+from harness.cluster import Cluster
+from harness.reports_support import write_until_ok
+from harness.resp import open_socket
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 CLIENT_COUNT = 20 if IS_CONTROL else 200
 BYTES_PER_SECOND = 250_000

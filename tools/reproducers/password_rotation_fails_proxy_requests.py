@@ -13,11 +13,11 @@ import ssl
 import threading
 import time
 
-from lib.clients_support import Proxy, get_reply_code
-from lib.connection import Connection
-from lib.guards_cluster import CLIENT_PASSWORD, SecuredCluster
-from lib.guards_tls import create_certificate, enable_tls
-from lib.harness import build_put, log_message, require_precondition, run_main
+from harness.clients_support import Proxy, get_reply_code
+from harness.guards_cluster import CLIENT_PASSWORD, SecuredCluster
+from harness.guards_tls import create_certificate, enable_tls
+from harness.resp import Connection
+from harness.scenario import build_put, log_message, require_precondition, run_main
 
 NEW_PASSWORD = "client-new-Vb62pq"
 STEP_S = 3

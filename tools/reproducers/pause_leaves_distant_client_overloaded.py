@@ -14,10 +14,10 @@ import subprocess
 import threading
 import time
 
-from lib.clients_java import find_class_path, find_java
-from lib.clients_link import DelayedLink
-from lib.harness import build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.clients_java import find_class_path, find_java
+from harness.clients_link import DelayedLink
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 APPLICATION_INDEX = 50
 SOURCE = r"""

@@ -19,9 +19,10 @@ import subprocess
 import sys
 import time
 
-from lib.clients_support import Proxy
-from lib.cluster import SMALL_CACHE_SETTINGS, Cluster
-from lib.harness import (
+from harness.clients_support import Proxy
+from harness.cluster import SMALL_CACHE_SETTINGS, Cluster
+from harness.history_files import mount_volumes
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     build_put,
@@ -31,8 +32,7 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.history_files import mount_volumes
-from lib.volumes import enter_mount_namespace
+from harness.volumes import enter_mount_namespace
 
 USES_DEFAULTS = "--defaults" in sys.argv
 TTL_S = 20

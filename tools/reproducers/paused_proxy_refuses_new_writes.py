@@ -14,9 +14,9 @@ import signal
 import threading
 import time
 
-from lib.clients_support import Proxy
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
+from harness.clients_support import Proxy
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, LAUNCHER, build_keys, build_put, log_message, run_main
 
 PAUSE_COUNT = int(os.environ.get("PAUSE_COUNT", 8))
 PAUSE_S = 2.3 if IS_CONTROL else 3.3

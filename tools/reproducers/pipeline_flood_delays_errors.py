@@ -8,8 +8,9 @@ import os
 import subprocess
 import sys
 
-from lib.harness import HOST, log_message, require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster
+from harness.liveness_cluster import LoadedCluster
+from harness.resp import HOST
+from harness.scenario import log_message, require_precondition, run_main
 
 
 def run_scenario():

@@ -17,9 +17,9 @@ import sys
 import threading
 import time
 
-from lib.clients_support import MAX_VALUE_BYTES, Proxy, enter_network_namespace, get_reply_code, run_threads
-from lib.harness import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.clients_support import MAX_VALUE_BYTES, Proxy, enter_network_namespace, get_reply_code, run_threads
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main
 
 APPLICATION_INDEX = 50
 LINK_RATE = "500mbit"

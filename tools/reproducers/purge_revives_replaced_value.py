@@ -8,7 +8,8 @@ The partition heals after 50 s. The keys must be empty.
 """
 import time
 
-from lib.harness import (
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     build_put,
@@ -17,7 +18,6 @@ from lib.harness import (
     require_precondition,
     run_main,
 )
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
 
 
 def run_scenario():

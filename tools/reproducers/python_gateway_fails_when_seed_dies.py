@@ -7,8 +7,9 @@ import signal
 import subprocess
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.resp import HOST
+from harness.scenario import execute_commands, log_message, require_precondition, run_main, wait_until
 
 VEHICLE_COUNT = 10_000
 

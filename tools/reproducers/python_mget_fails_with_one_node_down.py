@@ -12,8 +12,9 @@ import subprocess
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import HOST, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.resp import HOST
+from harness.scenario import log_message, require_precondition, run_main, wait_until
 
 RUN_COUNT = 20
 

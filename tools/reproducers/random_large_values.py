@@ -21,10 +21,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import storage_faults as faults
-from lib.cluster import Cluster
-from lib.harness import HOST, build_keys, encode_command, log_message, require_precondition, wait_until
-from lib.storage_support import MIB, get_option, list_exited_nodes, run_scenario, try_command
+from harness import storage_faults as faults
+from harness.cluster import Cluster
+from harness.resp import HOST, encode_command
+from harness.scenario import build_keys, log_message, require_precondition, wait_until
+from harness.storage_support import MIB, get_option, list_exited_nodes, run_scenario, try_command
 
 SEED = get_option("--seed", 1)
 DURATION_S = get_option("--duration-s", 120)

@@ -9,9 +9,9 @@ import random
 import signal
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.membership_support import NamedHostCluster
-from lib.storage_faults import READ, FaultyDisk
+from harness.membership_support import NamedHostCluster
+from harness.scenario import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import READ, FaultyDisk
 
 ERROR_INTERVAL_S = 60
 RESTORATION_TIMEOUT_S = 170

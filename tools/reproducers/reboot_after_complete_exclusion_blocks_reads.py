@@ -7,9 +7,9 @@ recovers its vote, commits no claim and never catches up. The control also waits
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main, wait_until
-from lib.namespaces import enter_private_namespaces
-from lib.membership_support import TopologyCluster
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main, wait_until
 
 RECOVERY_TIMEOUT_S = 90
 

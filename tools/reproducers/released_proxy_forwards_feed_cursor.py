@@ -3,11 +3,11 @@
 
 That proxy parses each cursor. --control uses the proxy of this build. Needs WEIR_0_4_0_LAUNCHER.
 """
-from lib.cluster import Cluster
-from lib.feed_support import require_writes
-from lib.harness import IS_CONTROL, build_keys, build_put, run_main
-from lib.operator_tools import get_0_4_0_launcher
-from lib.clients_support import Proxy
+from harness.clients_support import Proxy
+from harness.cluster import Cluster
+from harness.feed_support import require_writes
+from harness.operator_tools import get_0_4_0_launcher
+from harness.scenario import IS_CONTROL, build_keys, build_put, run_main
 
 MAX_PAGE_COUNT = 200
 

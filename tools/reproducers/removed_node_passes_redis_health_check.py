@@ -5,8 +5,8 @@
 """
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, execute_commands, require_precondition, run_main, wait_until, write_keys
+from harness.cluster import Cluster
+from harness.scenario import build_keys, execute_commands, require_precondition, run_main, wait_until, write_keys
 
 
 def count_refused_writes(port):

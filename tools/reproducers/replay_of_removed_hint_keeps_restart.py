@@ -7,7 +7,8 @@ tombstone.grace_ms is 5000, and storage.checkpoint_interval_ms is one hour.
 """
 import time
 
-from lib.harness import (
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import (
     build_keys,
     build_put,
     count_reply_codes,
@@ -16,7 +17,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
 
 
 def run_scenario():

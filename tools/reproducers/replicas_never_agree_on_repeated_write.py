@@ -9,7 +9,8 @@ through all nodes must give one answer.
 """
 import time
 
-from lib.harness import (
+from harness.namespaces import NamespaceCluster, enter_private_namespaces
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     count_reply_codes,
@@ -18,7 +19,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.namespaces import NamespaceCluster, enter_private_namespaces
 
 GRACE_S, TTL_S, RETRY_DELAY_S = 5, 80, 60
 KEYS = build_keys("vehicle", 40)

@@ -10,10 +10,10 @@ import shutil
 import sys
 import time
 
-from lib.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
-from lib.cluster import Cluster, delete_evidence
-from lib.feed_support import require_health
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
+from harness.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
+from harness.cluster import Cluster, delete_evidence
+from harness.feed_support import require_health
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main
 
 TTL_S = 10
 ROLLBACK_S = 0 if IS_CONTROL else 62

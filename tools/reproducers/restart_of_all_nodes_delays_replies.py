@@ -12,8 +12,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.cluster import Cluster
-from lib.harness import HOST, build_put, encode_command, log_message, read_reply, run_main, wait_until
+from harness.cluster import Cluster
+from harness.resp import HOST, encode_command, read_reply
+from harness.scenario import build_put, log_message, run_main, wait_until
 
 CORE_COUNT = 2 if "--two-cores" in sys.argv else 8
 BATCH_SIZE = 66

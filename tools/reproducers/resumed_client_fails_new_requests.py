@@ -11,9 +11,9 @@ import signal
 import sys
 import time
 
-from lib.clients_paced_java import PacedJavaClient, count_failed_writes
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main, wait_until
+from harness.clients_paced_java import PacedJavaClient, count_failed_writes
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main, wait_until
 
 HAS_DEFAULT_GRACE = "--default-grace" in sys.argv
 GRACE_S = 600 if HAS_DEFAULT_GRACE else 5

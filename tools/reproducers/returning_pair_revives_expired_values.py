@@ -14,7 +14,9 @@ import signal
 import sys
 import time
 
-from lib.harness import (
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     build_put,
@@ -24,8 +26,6 @@ from lib.harness import (
     run_main,
     wait_until,
 )
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
 
 KEYS = build_keys("vehicle", 50)
 TTL_S = 15

@@ -11,9 +11,10 @@ import os
 import sys
 import time
 
-from lib.clients_java import JavaClient
-from lib.guards_cluster import CLIENT_PASSWORD, SecuredCluster
-from lib.harness import HOST, log_message, run_main
+from harness.clients_java import JavaClient
+from harness.guards_cluster import CLIENT_PASSWORD, SecuredCluster
+from harness.resp import HOST
+from harness.scenario import log_message, run_main
 
 
 def write_passwords(cluster, passwords, delay_s):

@@ -6,9 +6,9 @@ import shutil
 import signal
 import sys
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.volumes import VOLUME_MIB, enter_mount_namespace, mount_volumes
+from harness.cluster import Cluster, delete_evidence
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.volumes import VOLUME_MIB, enter_mount_namespace, mount_volumes
 
 
 class RunbookCluster(Cluster):

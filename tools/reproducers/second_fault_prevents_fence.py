@@ -8,9 +8,9 @@ another node, in a partition of which the dead node is no replica. With --erase,
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 MARKER = b"value-that-is-corrupted-on-disk"
 FENCE_TIMEOUT_S = 60

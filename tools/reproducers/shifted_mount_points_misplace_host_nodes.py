@@ -11,9 +11,10 @@ import shutil
 import signal
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import HOST, IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.reports_support import ChildProcess, count_absent_keys, write_until_ok
+from harness.cluster import Cluster
+from harness.reports_support import ChildProcess, count_absent_keys, write_until_ok
+from harness.resp import HOST
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
 
 
 def list_node_directories(disks):

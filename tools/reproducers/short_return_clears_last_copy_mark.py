@@ -8,9 +8,9 @@ It then returns for up to 45 s, reaches only the metadata leader, and dies again
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
 
 
 def run_scenario():

@@ -11,10 +11,10 @@ import signal
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
-from lib.reports_support import write_until_ok
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.reports_support import write_until_ok
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until
+from harness.volumes import enter_mount_namespace
 
 VOLUME_MIB = 1024
 LARGE_VALUE_COUNT = 6000

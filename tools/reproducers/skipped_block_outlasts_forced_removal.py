@@ -14,8 +14,8 @@ import signal
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -25,7 +25,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_sectors import BadSector, write_history
+from harness.storage_sectors import BadSector, write_history
 
 HAS_TIMEOUT = "--timeout" in sys.argv
 LOAD_KEY_COUNT = 330_000

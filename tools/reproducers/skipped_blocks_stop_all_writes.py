@@ -17,8 +17,8 @@ import struct
 import sys
 import time
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import (
+from harness.cluster import Cluster, delete_evidence
+from harness.scenario import (
     IS_CONTROL,
     build_keys,
     log_message,
@@ -28,8 +28,8 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.storage_sectors import BadSector, write_history
-from lib.storage_support import flip_byte
+from harness.storage_sectors import BadSector, write_history
+from harness.storage_support import flip_byte
 
 KEYS = build_keys("vehicle", 500)
 LOAD_DURATION_S = 160

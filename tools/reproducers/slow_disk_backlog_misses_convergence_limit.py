@@ -7,9 +7,9 @@ same from minute 3 on. It takes about 11 minutes. --control leaves the delay out
 """
 import time
 
-from lib.harness import IS_CONTROL, log_message, run_main
-from lib.liveness_cluster import LoadedCluster, sleep_until
-from lib.liveness_support import pin_nodes, set_sync_delay
+from harness.liveness_cluster import LoadedCluster, sleep_until
+from harness.liveness_support import pin_nodes, set_sync_delay
+from harness.scenario import IS_CONTROL, log_message, run_main
 
 NODE_COUNT = 4
 WRITE_RATE = 13333

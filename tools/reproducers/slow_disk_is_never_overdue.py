@@ -10,9 +10,9 @@ import os
 import time
 
 
-from lib.harness import build_keys, log_message, run_main, wait_until
-from lib.liveness_cluster import LoadedCluster
-from lib.liveness_support import set_sync_delay
+from harness.liveness_cluster import LoadedCluster
+from harness.liveness_support import set_sync_delay
+from harness.scenario import build_keys, log_message, run_main, wait_until
 
 SETTINGS = [
     "tombstone.grace_ms=10000",

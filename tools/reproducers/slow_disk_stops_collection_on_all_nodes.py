@@ -9,9 +9,9 @@ import signal
 import sys
 import time
 
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster, sleep_until
-from lib.liveness_support import count_writes, pin_nodes, set_sync_delay
+from harness.liveness_cluster import LoadedCluster, sleep_until
+from harness.liveness_support import count_writes, pin_nodes, set_sync_delay
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main
 
 NODE_COUNT = 4
 HEALTHY_NAMES = ["n0", "n1", "n3"]

@@ -7,9 +7,9 @@ copies are restored, and returns with the same disk. --control omits the sync de
 import itertools
 import signal
 
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
-from lib.membership_support import NamedHostCluster
-from lib.storage_faults import SYNC, FaultyDisk
+from harness.membership_support import NamedHostCluster
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main, wait_until, write_keys
+from harness.storage_faults import SYNC, FaultyDisk
 
 SYNC_DELAY_US = 100_000
 READMISSION_TIMEOUT_S = 60

@@ -8,9 +8,9 @@ Default: 7 nodes, no zones. n5's disk stalls and voter n4 is killed. n6 must rep
 import signal
 import sys
 
-from lib.cluster import Cluster
-from lib.harness import log_message, require_precondition, run_main, wait_until
-from lib.storage_faults import BLOCK, SYNC, WRITE, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import log_message, require_precondition, run_main, wait_until
+from harness.storage_faults import BLOCK, SYNC, WRITE, FaultyDisk
 
 
 def get_roles(cluster):

@@ -6,9 +6,9 @@
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import BLOCK, READ, SYNC, WRITE, FaultyDisk
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import BLOCK, READ, SYNC, WRITE, FaultyDisk
 
 FAULT_DURATION_S = 100 if "--checkpoint" in sys.argv else 45
 

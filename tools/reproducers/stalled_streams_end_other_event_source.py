@@ -10,10 +10,10 @@ EventSource resumes by itself (promise F9). The nodes have the default settings.
 import contextlib
 import time
 
-from lib.guards_support import load_keys
-from lib.connection import open_socket
-from lib.guards_cluster import READ_ONLY_PASSWORD, SecuredCluster
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
+from harness.guards_cluster import READ_ONLY_PASSWORD, SecuredCluster
+from harness.guards_support import load_keys
+from harness.resp import open_socket
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main
 
 STREAM_COUNT = 10 if IS_CONTROL else 120
 

@@ -11,10 +11,10 @@ import shutil
 import sys
 import time
 
-from lib.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
-from lib.cluster import Cluster, delete_evidence
-from lib.feed_support import require_health
-from lib.harness import IS_CONTROL, build_keys, log_message, require_precondition, run_main
+from harness.backup_support import Link, compare_values, read_replies, read_values, write_until_acknowledged
+from harness.cluster import Cluster, delete_evidence
+from harness.feed_support import require_health
+from harness.scenario import IS_CONTROL, build_keys, log_message, require_precondition, run_main
 
 GRACE_S = 5
 TTL_S = 45 if "--reverse" in sys.argv else 32

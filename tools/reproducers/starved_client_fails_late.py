@@ -16,8 +16,8 @@ import sys
 import tempfile
 import time
 
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main
-from lib.liveness_cluster import LoadedCluster
+from harness.liveness_cluster import LoadedCluster
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main
 
 PAUSE_S = 0.02
 LOW_RATE = 1000

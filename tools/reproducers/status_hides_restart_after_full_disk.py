@@ -8,10 +8,10 @@ node.absence_timeout_ms is 12,000, and tombstone.grace_ms is 10,000.
 """
 import time
 
-from lib.cluster import SMALL_CACHE_SETTINGS
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main, wait_until, write_keys
-from lib.history_files import SmallVolumeCluster, mount_volumes
-from lib.volumes import enter_mount_namespace
+from harness.cluster import SMALL_CACHE_SETTINGS
+from harness.history_files import SmallVolumeCluster, mount_volumes
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main, wait_until, write_keys
+from harness.volumes import enter_mount_namespace
 
 
 def run_scenario():

@@ -14,8 +14,8 @@ import collections
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main, wait_until
 
 KEYS = [f"vehicle:{index}" for index in range(50)]
 TTL_S, GRACE_S = 25, 5

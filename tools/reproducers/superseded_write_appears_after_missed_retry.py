@@ -15,8 +15,8 @@ import collections
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, log_message, require_precondition, run_main, wait_until
 
 KEYS = [f"vehicle:{index}" for index in range(100)]
 TTL_S, SHORT_TTL_S, GRACE_S, RETRY_DELAY_S = 60, 20, 5, 53

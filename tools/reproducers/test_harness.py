@@ -6,22 +6,22 @@ import subprocess
 import unittest
 from unittest import mock
 
-from lib import backup_support, harness
+from harness import backup_support, scenario
 
 
 class ExitStatusTest(unittest.TestCase):
     def setUp(self):
-        harness.FAULT_INJECTED.clear()
+        scenario.FAULT_INJECTED.clear()
 
-    def run_scenario(self, scenario):
-        with mock.patch.object(harness, "build_product"), self.assertRaises(SystemExit) as raised:
-            harness.run_main(scenario)
+    def run_scenario(self, function):
+        with mock.patch.object(scenario, "build_product"), self.assertRaises(SystemExit) as raised:
+            scenario.run_main(function)
         return raised.exception.code
 
     def test_signal_during_cleanup_leaves_set_up_inconclusive(self):
         def fail_set_up():
             try:
-                harness.require_precondition(False, "no cluster")
+                scenario.require_precondition(False, "no cluster")
             finally:
                 os.kill(os.getpid(), signal.SIGCONT)
 
@@ -31,7 +31,7 @@ class ExitStatusTest(unittest.TestCase):
         def fail_recovery():
             with subprocess.Popen(["sleep", "60"]) as process:
                 process.kill()
-            harness.require_precondition(False, "no recovery")
+            scenario.require_precondition(False, "no recovery")
 
         self.assertEqual(self.run_scenario(fail_recovery), 4)
 

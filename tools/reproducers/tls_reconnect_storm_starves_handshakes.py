@@ -17,8 +17,9 @@ import ssl
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.harness import HOST, build_put, encode_command, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.resp import HOST, encode_command
+from harness.scenario import build_put, log_message, require_precondition, run_main, wait_until
 
 CALIBRATION_CLIENT_COUNT = 400
 CALIBRATION_CONCURRENCY = 20

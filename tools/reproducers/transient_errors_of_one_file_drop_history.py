@@ -11,10 +11,10 @@ import errno
 import shutil
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.storage_faults import READ, FaultyDisk
-from lib.history_files import TTL_S, list_run_files
+from harness.cluster import Cluster
+from harness.history_files import TTL_S, list_run_files
+from harness.scenario import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.storage_faults import READ, FaultyDisk
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(5000)]
 FAULT_DURATION_S = 10

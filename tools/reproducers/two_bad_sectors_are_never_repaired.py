@@ -10,11 +10,11 @@ script waits for --wait seconds (default 240, twice storage.read_error_timeout_m
 import sys
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, execute_commands, log_message, require_precondition, run_main, wait_until
-from lib.history_files import NODE_NAMES
-from lib.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
-from lib.storage_support import get_option
+from harness.cluster import Cluster
+from harness.history_files import NODE_NAMES
+from harness.scenario import IS_CONTROL, execute_commands, log_message, require_precondition, run_main, wait_until
+from harness.storage_sectors import BadSector, find_run_file, wait_for_runs, write_history
+from harness.storage_support import get_option
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(4000)]
 FRACTIONS_BY_NODE = {"n0": 0.2} if IS_CONTROL else {"n0": 0.2, "n1": 0.7}

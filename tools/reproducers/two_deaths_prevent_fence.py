@@ -7,9 +7,9 @@ node.absence_timeout_ms is 60 s instead of 10 minutes, and tombstone.grace_ms is
 """
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main, wait_until
-from lib.membership_support import TopologyCluster
-from lib.namespaces import enter_private_namespaces
+from harness.membership_support import TopologyCluster
+from harness.namespaces import enter_private_namespaces
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main, wait_until
 
 FENCE_TIMEOUT_S = 40
 

@@ -11,8 +11,8 @@ import sys
 import time
 from contextlib import ExitStack, suppress
 
-from lib.guards_cluster import CLIENT_PASSWORD, READ_ONLY_PASSWORD, SecuredCluster
-from lib.harness import IS_CONTROL, build_put, log_message, run_main
+from harness.guards_cluster import CLIENT_PASSWORD, READ_ONLY_PASSWORD, SecuredCluster
+from harness.scenario import IS_CONTROL, build_put, log_message, run_main
 
 IS_STREAM = "--stream" in sys.argv
 CONNECTION_COUNT = 500 if IS_STREAM else 1536

@@ -16,8 +16,8 @@ import sys
 import time
 from pathlib import Path
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, read_keys, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, read_keys, require_precondition, run_main, wait_until
 
 ALERT_NAMES = ["WeirPartitionsUnavailable", "WeirMetadataQuorumLost"]
 

@@ -10,10 +10,11 @@ import signal
 import subprocess
 import time
 
-from lib.cluster import Cluster
-from lib.harness import HOST, IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
-from lib.reports_support import ChildProcess, write_until_ok
-from lib.volumes import enter_mount_namespace
+from harness.cluster import Cluster
+from harness.reports_support import ChildProcess, write_until_ok
+from harness.resp import HOST
+from harness.scenario import IS_CONTROL, build_keys, build_put, log_message, require_precondition, run_main, wait_until
+from harness.volumes import enter_mount_namespace
 
 
 def mount_disk(mounts, path):

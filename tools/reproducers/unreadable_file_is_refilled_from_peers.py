@@ -7,10 +7,10 @@ then remove it and hold every key. storage.read_error_timeout_ms is 3,000, and s
 import errno
 import time
 
-from lib.cluster import Cluster
-from lib.harness import log_message, read_keys, require_precondition, run_main, wait_until, write_keys
-from lib.history_files import TTL_S, list_run_files
-from lib.storage_faults import READ, FaultyDisk
+from harness.cluster import Cluster
+from harness.history_files import TTL_S, list_run_files
+from harness.scenario import log_message, read_keys, require_precondition, run_main, wait_until, write_keys
+from harness.storage_faults import READ, FaultyDisk
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(5000)]
 SETTINGS = ["storage.checkpoint_interval_ms=2000", "storage.read_error_timeout_ms=3000"]

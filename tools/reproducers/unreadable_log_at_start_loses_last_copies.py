@@ -14,9 +14,9 @@ import signal
 import sys
 import time
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.storage_sectors import BadSector, write_history
+from harness.cluster import Cluster, delete_evidence
+from harness.scenario import IS_CONTROL, build_keys, log_message, read_keys, require_precondition, run_main, wait_until
+from harness.storage_sectors import BadSector, write_history
 
 KEYS = build_keys("vehicle", 500)
 KEEPS_DISKS = "--keep-disks" in sys.argv

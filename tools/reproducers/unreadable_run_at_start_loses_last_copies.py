@@ -12,11 +12,11 @@ import shutil
 import signal
 import time
 
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until
-from lib.history_files import build_history_put, execute_until_acknowledged
-from lib.storage_ranges import BadRange
-from lib.storage_sectors import find_run_file, wait_for_runs, write_history
+from harness.cluster import Cluster, delete_evidence
+from harness.history_files import build_history_put, execute_until_acknowledged
+from harness.scenario import IS_CONTROL, log_message, read_keys, require_precondition, run_main, wait_until
+from harness.storage_ranges import BadRange
+from harness.storage_sectors import find_run_file, wait_for_runs, write_history
 
 KEYS = [f"vehicle:{{{index % 100}}}:report:{index:06}" for index in range(100, 5000)]
 REPLACED_KEYS = [f"vehicle:{{{index}}}:report:{index:06}" for index in range(100)]

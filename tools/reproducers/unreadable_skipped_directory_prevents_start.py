@@ -9,10 +9,10 @@ import errno
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, build_keys, require_precondition, run_main, write_keys
-from lib.storage_faults import OPEN, FaultyDisk
-from lib.storage_ranges import BadRange
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, build_keys, require_precondition, run_main, write_keys
+from harness.storage_faults import OPEN, FaultyDisk
+from harness.storage_ranges import BadRange
 
 KEYS = build_keys("vehicle", 200)
 

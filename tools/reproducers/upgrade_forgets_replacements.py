@@ -11,8 +11,8 @@ import collections
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, log_message, run_main
-from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from harness.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, read_values, require_ok
+from harness.scenario import IS_CONTROL, build_keys, log_message, run_main
 
 TTL = ("TTL", 25)
 EXPIRING_CASES = ("writer_replaced_by_ttl", "writer_delete_then_ttl")

@@ -7,8 +7,8 @@ and a DEL CONTEXT follow it.
 import json
 import time
 
-from lib.harness import build_keys, build_put, read_keys, run_main
-from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from harness.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from harness.scenario import build_keys, build_put, read_keys, run_main
 
 DELETED_KEYS, EXPIRING_KEYS = build_keys("deleted", 300), build_keys("expiring", 200)
 KEYS = DELETED_KEYS + EXPIRING_KEYS

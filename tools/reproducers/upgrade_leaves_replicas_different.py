@@ -10,8 +10,8 @@ import random
 import sys
 import time
 
-from lib.harness import IS_CONTROL, build_keys, execute_commands, log_message, run_main
-from lib.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from harness.operator_tools import ReleaseCluster, get_old_launcher, read_contexts, require_ok
+from harness.scenario import IS_CONTROL, build_keys, execute_commands, log_message, run_main
 
 IS_RANDOM = "--random" in sys.argv
 KEYS, HAS_DEFAULT_INTERVAL = build_keys("key", 2400 if IS_RANDOM else 200), "--default-interval" in sys.argv

@@ -8,8 +8,8 @@ import os
 import subprocess
 import sys
 import time
-from lib.cluster import Cluster
-from lib.harness import (
+from harness.cluster import Cluster
+from harness.scenario import (
     IS_CONTROL,
     LAUNCHER,
     build_keys,
@@ -20,7 +20,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.volumes import enter_mount_namespace
+from harness.volumes import enter_mount_namespace
 
 
 VOLUME_MIB = 1400

@@ -10,8 +10,8 @@ the other two nodes have collected values that the returned node still holds as 
 import signal
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, count_reply_codes, log_message, require_precondition, run_main, wait_until
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, count_reply_codes, log_message, require_precondition, run_main, wait_until
 
 OUTAGE_S, TTL_S, VERIFICATION_PERIOD_S = 40, 35, 40
 

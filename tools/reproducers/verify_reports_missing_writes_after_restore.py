@@ -6,9 +6,9 @@ must pass. tombstone.grace_ms=10000 shortens the run. --control leaves the resto
 """
 import time
 
-from lib.cluster import Cluster
-from lib.harness import IS_CONTROL, run_main
-from lib.upgrade_support import list_verification_failures, write_expiring_keys
+from harness.cluster import Cluster
+from harness.scenario import IS_CONTROL, run_main
+from harness.upgrade_support import list_verification_failures, write_expiring_keys
 
 TTLS_S = range(20, 50, 5)
 

@@ -2,8 +2,8 @@
 """After each forced removal, expired keys must be collected. The first removed node is the root of the horizon's tree."""
 import signal
 
-from lib.cluster import Cluster
-from lib.harness import build_keys, log_message, require_precondition, run_main, wait_until, write_keys
+from harness.cluster import Cluster
+from harness.scenario import build_keys, log_message, require_precondition, run_main, wait_until, write_keys
 
 
 def run_scenario():

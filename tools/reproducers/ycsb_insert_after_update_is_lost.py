@@ -12,9 +12,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-from lib.clients_java import find_java
-from lib.cluster import Cluster
-from lib.harness import HOST, execute_commands, log_message, require_precondition, run_main
+from harness.clients_java import find_java
+from harness.cluster import Cluster
+from harness.resp import HOST
+from harness.scenario import execute_commands, log_message, require_precondition, run_main
 
 
 def run_scenario():

@@ -9,9 +9,10 @@ import signal
 import subprocess
 import sys
 import time
-from lib.clients_java import find_java
-from lib.cluster import Cluster
-from lib.harness import HOST, log_message, require_precondition, run_main
+from harness.clients_java import find_java
+from harness.cluster import Cluster
+from harness.resp import HOST
+from harness.scenario import log_message, require_precondition, run_main
 
 RECORD_COUNT = 48000
 

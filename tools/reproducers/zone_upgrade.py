@@ -10,10 +10,11 @@ import re
 import subprocess
 import time
 
-from lib.checked_load import LONG_TTL_S, REQUEST_RATES, SUCCESSES, CheckedLoad
-from lib.cluster import Cluster, delete_evidence
-from lib.harness import (
-    HOST,
+from harness.checked_load import LONG_TTL_S, REQUEST_RATES, SUCCESSES, CheckedLoad
+from harness.cluster import Cluster, delete_evidence
+from harness.operator_tools import get_release_launcher
+from harness.resp import HOST
+from harness.scenario import (
     LAUNCHER,
     build_keys,
     log_message,
@@ -23,8 +24,7 @@ from lib.harness import (
     wait_until,
     write_keys,
 )
-from lib.operator_tools import get_release_launcher
-from lib.upgrade_support import HostCluster
+from harness.upgrade_support import HostCluster
 
 ZONES = "abc"
 MIN_ACCEPTED_SHARE = 0.999
