@@ -23,7 +23,9 @@ public final class BenchConfig {
     /** Each report is a new key with a TTL. */
     HISTORY(1),
     /** Half of each. */
-    MIXED(0.5);
+    MIXED(0.5),
+    /** Each report is a new key with a TTL, and overwrites its vehicle's key through LATEST. */
+    REPORTS(1);
 
     final double historyShare;
 
@@ -49,7 +51,7 @@ public final class BenchConfig {
   private static final int WRITE_RATE_PER_THREAD = 300_000;
   private static final long MAX_START_DELAY_MS = 3_600_000;
 
-  @Option(names = "--workload", description = "latest, history or mixed.")
+  @Option(names = "--workload", description = "latest, history, mixed or reports (both keys in one write).")
   public Workload workload = Workload.MIXED;
 
   @Option(names = "--distribution", description = "Vehicle choice for writes: uniform or zipf.")
@@ -199,7 +201,7 @@ public final class BenchConfig {
           "--vehicles=%d leaves no vehicle for thread %d of generator %d"
               .formatted(vehicleCount, workerIndex, generatorIndex));
     }
-    return new KeySpace(runId, ids.toIntArray(), createPayload(runId, ids.size()));
+    return new KeySpace(runId, ids.toIntArray(), createPayload(runId, ids.size()), workload == Workload.REPORTS);
   }
 
   private Payload createPayload(String runId, int workerVehicleCount) {

@@ -161,15 +161,15 @@ final class LoadGenerator {
     }
     int vehicleIndex = pickWritingVehicle();
     KeyKind kind = drawChance(config.workload.historyShare) ? KeyKind.HISTORY : KeyKind.LATEST;
-    if (kind == KeyKind.LATEST) {
+    if (kind == KeyKind.LATEST || config.workload == BenchConfig.Workload.REPORTS) {
       if (checkingConvergence && vehicleIndex % IDLE_VEHICLE_PERIOD == IDLE_VEHICLE_PERIOD - 1) {
         vehicleIndex--;
       }
       if (drawChance(config.reorderShare)) {
-        delayReport(history.log.append(kind, vehicleIndex, nowMs), nowNanos);
+        delayReport(history.appendReport(kind, vehicleIndex, nowMs), nowNanos);
       }
     }
-    long writeIndex = history.log.append(kind, vehicleIndex, nowMs);
+    long writeIndex = history.appendReport(kind, vehicleIndex, nowMs);
     if (drawChance(config.duplicateShare)) {
       delayReport(writeIndex, nowNanos);
     }

@@ -141,6 +141,9 @@ public final class WeirStore implements BenchmarkTarget {
     if (write.ttlSeconds() > 0) {
       options = options.withTtl(Duration.ofSeconds(write.ttlSeconds()));
     }
+    if (write.latestKey() != null) {
+      options = options.withLatestKey(write.latestKey());
+    }
     var future =
         write.value() == null
             ? loadClient.delete(write.key(), options)

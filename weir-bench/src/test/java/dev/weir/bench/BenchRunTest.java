@@ -101,6 +101,16 @@ class BenchRunTest {
   }
 
   @Test
+  void checksBothKeysOfAReport() {
+    config.workload = BenchConfig.Workload.REPORTS;
+    store.faultShare = 0.05;
+    assertThat(runAndVerify().verdicts().subList(0, 2)).allMatch(it -> it.status() == PASS);
+
+    store.defect = Defect.IGNORE_LATEST_KEY;
+    assertThat(runAndVerify().getVerdict(1).detail()).contains("LOST_WRITE");
+  }
+
+  @Test
   void detectsHintedWriteThatIsNeverDelivered() {
     store.defect = Defect.LOSE_HINTED_WRITES;
     store.faultShare = 0.05;

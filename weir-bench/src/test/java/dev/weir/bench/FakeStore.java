@@ -35,6 +35,7 @@ public final class FakeStore implements BenchmarkTarget {
     LAST_WRITE_WINS,
     CONTEXT_COVERS_UNSEEN_WRITES,
     IGNORE_DELETES,
+    IGNORE_LATEST_KEY,
     CORRUPT_VALUES,
     STALE_READS,
     REFUSE_AS_SUPERSEDED
@@ -125,7 +126,14 @@ public final class FakeStore implements BenchmarkTarget {
   }
 
   private String applyWrite(Write write) {
-    String key = new String(write.key(), US_ASCII);
+    if (write.latestKey() != null && defect != Defect.IGNORE_LATEST_KEY) {
+      applyToKey(write.latestKey(), write);
+    }
+    return applyToKey(write.key(), write);
+  }
+
+  private String applyToKey(byte[] keyBytes, Write write) {
+    String key = new String(keyBytes, US_ASCII);
     KeyState state = states.getOrDefault(key, KeyState.EMPTY);
     long storedSequence =
         write.writer() == null ? -1 : state.sequenceByWriter.getOrDefault(write.writer(), -1L);

@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import dev.weir.protocol.LatestKeyRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ErrorCode;
@@ -370,6 +371,16 @@ public final class WeirClient implements AutoCloseable {
     byte[] writer = options.writer;
     if (writer != null && writer.length > Limits.MAX_WRITER_BYTES) {
       return refuseTooLarge("writer", writer, Limits.MAX_WRITER_BYTES);
+    }
+    byte[] latestKey = options.latestKey;
+    if (latestKey != null) {
+      if (latestKey.length > Limits.MAX_KEY_BYTES) {
+        return refuseTooLarge("the LATEST key", latestKey, Limits.MAX_KEY_BYTES);
+      }
+      String violation = LatestKeyRule.findViolation(key, latestKey);
+      if (violation != null) {
+        return CompletableFuture.failedFuture(new RefusedException(ErrorCode.ERR, violation));
+      }
     }
     return submitByKey(key, keyCopy -> new WriteCommand(keyCopy, valueCopy, options));
   }

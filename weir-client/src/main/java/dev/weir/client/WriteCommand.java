@@ -28,6 +28,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final byte[] EPOCH = encodeWord("EPOCH");
   private static final byte[] CONTEXT = encodeWord("CONTEXT");
   private static final byte[] TTL = encodeWord("TTL");
+  private static final byte[] LATEST = encodeWord("LATEST");
   private static final byte[] ATTEMPT = encodeWord("ATTEMPT");
 
   private static final WriteCommand FINISHED =
@@ -52,6 +53,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
             + (options.epoch == 0 ? 0 : 2)
             + (options.context == null ? 0 : 2)
             + (options.ttlSeconds == 0 ? 0 : 2)
+            + (options.latestKey == null ? 0 : 2)
             + (attemptNumber <= 1 ? 0 : 2));
     RespWriter.writeBulkString(output.writeBytes(value == null ? DELETE : PUT), key);
     if (value != null) {
@@ -69,6 +71,9 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
     }
     if (options.ttlSeconds != 0) {
       RespWriter.writeBulkDecimal(output.writeBytes(TTL), options.ttlSeconds);
+    }
+    if (options.latestKey != null) {
+      RespWriter.writeBulkString(output.writeBytes(LATEST), options.latestKey);
     }
     if (attemptNumber > 1) {
       RespWriter.writeBulkDecimal(output.writeBytes(ATTEMPT), attemptNumber);
@@ -93,7 +98,8 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
         options.sequence,
         options.ttlSeconds,
         time,
-        recipients);
+        recipients,
+        options.latestKey);
   }
 
   @Override
@@ -117,6 +123,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
         + key.length
         + (value == null ? 0 : value.length)
         + (options.writer == null ? 0 : options.writer.length)
+        + (options.latestKey == null ? 0 : options.latestKey.length)
         + (options.context == null ? 0 : options.context.length());
   }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null);
+  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null, null);
 
   final byte @Nullable [] writer;
   final long epoch;
@@ -23,6 +23,8 @@ public final class WriteOptions {
 
   /** 0 means no expiry. */
   final long ttlSeconds;
+
+  final byte @Nullable [] latestKey;
 
   /** Null if the timeout starts at the call. */
   final @Nullable Long startNanos;
@@ -36,6 +38,7 @@ public final class WriteOptions {
       long sequence,
       @Nullable String context,
       long ttlSeconds,
+      byte @Nullable [] latestKey,
       @Nullable Long startNanos,
       @Nullable Long receivedNanos) {
     this.writer = writer;
@@ -43,6 +46,7 @@ public final class WriteOptions {
     this.sequence = sequence;
     this.context = context;
     this.ttlSeconds = ttlSeconds;
+    this.latestKey = latestKey;
     this.startNanos = startNanos;
     this.receivedNanos = receivedNanos;
   }
@@ -58,7 +62,7 @@ public final class WriteOptions {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
     return new WriteOptions(
-        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null);
+        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null, null);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -79,6 +83,7 @@ public final class WriteOptions {
         sequence,
         requireNonNull(context, "context"),
         ttlSeconds,
+        latestKey,
         startNanos,
         receivedNanos);
   }
@@ -95,7 +100,7 @@ public final class WriteOptions {
       throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
     }
     return new WriteOptions(
-        writer, newEpoch, sequence, context, ttlSeconds, startNanos, receivedNanos);
+        writer, newEpoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -109,8 +114,19 @@ public final class WriteOptions {
         sequence,
         context,
         ttl.plusSeconds(1).minusNanos(1).toSeconds(),
+        latestKey,
         startNanos,
         receivedNanos);
+  }
+
+  /**
+   * Returns a copy that also stores the value under {@code newLatestKey}, without a TTL. That key
+   * keeps a higher sequence if it has one, and the write still succeeds. It needs the hash tag of
+   * the write's key, a writer and no context; otherwise the write fails with {@code ERR}.
+   */
+  public WriteOptions withLatestKey(byte[] newLatestKey) {
+    return new WriteOptions(
+        writer, epoch, sequence, context, ttlSeconds, newLatestKey.clone(), startNanos, receivedNanos);
   }
 
   /**
@@ -120,7 +136,7 @@ public final class WriteOptions {
    */
   public WriteOptions withStartNanos(long newStartNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, newStartNanos, receivedNanos);
+        writer, epoch, sequence, context, ttlSeconds, latestKey, newStartNanos, receivedNanos);
   }
 
   /**
@@ -130,6 +146,6 @@ public final class WriteOptions {
    */
   public WriteOptions withReceivedNanos(long newReceivedNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, startNanos, newReceivedNanos);
+        writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, newReceivedNanos);
   }
 }

@@ -85,16 +85,7 @@ public final class DirectClient {
   public static void writeBatch(DirectService service, List<Write> writes, long receivedNanos) {
     var batch = new DirectWriteBatch(writes.size());
     for (Write write : writes) {
-      WriteRequest request = write.request();
-      batch.addWrite(
-          request.key(),
-          request.value(),
-          Objects.requireNonNull(request.writer()),
-          request.epoch(),
-          request.sequence(),
-          request.ttlSeconds(),
-          write.time(),
-          write.recipients());
+      batch.addWrite(write.request(), write.time(), write.recipients());
     }
     service.writeBatch(
         batch,

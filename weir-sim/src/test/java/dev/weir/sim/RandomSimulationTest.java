@@ -30,6 +30,8 @@ class RandomSimulationTest {
             "direct SUPERSEDED",
             "direct UNAVAILABLE",
             "write OK",
+            "report OK",
+            "report HINTED",
             "write HINTED",
             "read QUORUM",
             "read STALE",

@@ -71,10 +71,29 @@ public final class History {
     }
   }
 
+  /** Adds an unsent latest or history report to the log, and returns its index. */
+  public long appendReport(KeyKind kind, int vehicleIndex, long nowMs) {
+    long writeIndex = log.append(kind, vehicleIndex, nowMs);
+    if (hasLatestEntry(kind)) {
+      log.append(KeyKind.LATEST, vehicleIndex, nowMs);
+    }
+    return writeIndex;
+  }
+
+  private boolean hasLatestEntry(KeyKind kind) {
+    return keySpace.usesLatestOption && kind == KeyKind.HISTORY;
+  }
+
+  private void updateWrite(long writeIndex, long flags, long nowMs) {
+    long lastIndex = hasLatestEntry(log.getKind(writeIndex)) ? writeIndex + 1 : writeIndex;
+    log.updateEntry(writeIndex, flags, nowMs);
+    log.updateEntry(lastIndex, flags, nowMs);
+    updateHighestIndexes(lastIndex);
+  }
+
   /** Records an attempt of the latest or history report {@code writeIndex}, and builds it. */
   public synchronized DataOperations.Write sendReport(long writeIndex, long nowMs) {
-    log.updateEntry(writeIndex, WriteLog.SENT, nowMs);
-    updateHighestIndexes(writeIndex);
+    updateWrite(writeIndex, WriteLog.SENT, nowMs);
     KeyKind kind = log.getKind(writeIndex);
     int vehicleIndex = log.getVehicleIndex(writeIndex);
     byte[] key = keySpace.getKey(kind, vehicleIndex, writeIndex);
@@ -84,7 +103,8 @@ public final class History {
         keySpace.getWriter(vehicleIndex),
         writeIndex,
         null,
-        kind == KeyKind.HISTORY ? ttlSeconds : 0);
+        kind == KeyKind.HISTORY ? ttlSeconds : 0,
+ hasLatestEntry(kind) ? keySpace.getKey(KeyKind.LATEST, vehicleIndex, writeIndex) : null);
   }
 
   /** Records and builds a write to a shared key, with the context of {@code basis} if given. */
@@ -106,7 +126,7 @@ public final class History {
         writer,
         writeIndex,
         basis == null || basis.context().isEmpty() ? null : basis.context(),
-        0);
+        0, /* latestKey= */ null);
   }
 
   public synchronized void recordWriteReply(long writeIndex, String code, long nowMs) {
@@ -114,14 +134,13 @@ public final class History {
     KeyKind kind = log.getKind(writeIndex);
     int vehicleIndex = log.getVehicleIndex(writeIndex);
     if (ok || code.equals(DataOperations.HINTED)) {
-      log.updateEntry(writeIndex, WriteLog.ACKNOWLEDGED | (ok ? WriteLog.OK : 0), nowMs);
-      updateHighestIndexes(writeIndex);
+      updateWrite(writeIndex, WriteLog.ACKNOWLEDGED | (ok ? WriteLog.OK : 0), nowMs);
       if (kind == KeyKind.SHARED) {
         getSharedKey(vehicleIndex).recordAcknowledgement(writeIndex, ok);
       }
       return;
     }
-    log.updateEntry(writeIndex, WriteLog.FAILED, nowMs);
+    updateWrite(writeIndex, WriteLog.FAILED, nowMs);
     if (code.equals(DataOperations.SUPERSEDED) && !hasSuccessor(kind, vehicleIndex, writeIndex)) {
       String key = new String(keySpace.getKey(kind, vehicleIndex, writeIndex), US_ASCII);
       results.violations.addViolation(
@@ -229,7 +248,8 @@ public final class History {
     if (log.getKind(writeIndex) == KeyKind.HISTORY) {
       return sequence == writeIndex || (sequence == NONE && mayHaveExpired(writeIndex, nowMs));
     }
-    return sequence >= writeIndex && sequence <= highestSent[log.getVehicleIndex(writeIndex)];
+    long visibleIndex = sequence == NONE ? NONE : sequence + keySpace.getIndexOffset(KeyKind.LATEST);
+    return visibleIndex >= writeIndex && visibleIndex <= highestSent[log.getVehicleIndex(writeIndex)];
   }
 
   public synchronized void recordInvalidValue(Read read) {
@@ -252,7 +272,7 @@ public final class History {
         && log.getKind(writeIndex) == read.kind
         && log.getVehicleIndex(writeIndex) == read.vehicleIndex
         && (read.kind != KeyKind.HISTORY || writeIndex == read.writeIndex)
-        && (sibling.writer() == null || sibling.sequence() == writeIndex)
+        && (sibling.writer() == null || sibling.sequence() + keySpace.getIndexOffset(read.kind) == writeIndex)
         && (read.kind == KeyKind.SHARED
             || keySpace.getWriter(read.vehicleIndex).equals(sibling.writer()));
   }

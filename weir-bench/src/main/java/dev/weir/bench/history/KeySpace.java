@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * One worker's vehicles, and the keys and values derived from them. Immutable.
  *
  * <p>Every key of a vehicle has the vehicle id as its hash tag. It also contains the run id.
+ *
+ * <p>A put with {@code LATEST} is two entries of the {@link WriteLog}: that of its history key,
+ * whose index is the sequence, and then that of its latest key.
  */
 public final class KeySpace {
   private static final int INDEX_DIGIT_COUNT = 10;
+  private static final byte[] LATEST_SUFFIX = ":latest".getBytes(US_ASCII);
+  private static final byte[] SHARED_SUFFIX = ":shared".getBytes(US_ASCII);
+
+  final boolean usesLatestOption;
 
   private final String keyPrefix;
   private final Payload payload;
@@ -22,6 +29,11 @@ public final class KeySpace {
   private final char[] slots;
 
   public KeySpace(String runId, int[] vehicleIds, Payload payload) {
+    this(runId, vehicleIds, payload, /* usesLatestOption= */ false);
+  }
+
+  public KeySpace(String runId, int[] vehicleIds, Payload payload, boolean usesLatestOption) {
+    this.usesLatestOption = usesLatestOption;
     keyPrefix = "bench:" + runId + ":{";
     this.payload = payload;
     this.vehicleIds = vehicleIds.clone();
@@ -99,13 +111,24 @@ public final class KeySpace {
 
   /** Returns the write index in {@code value}, or -1 if it is not an intact value of this key. */
   long decodeWriteIndex(int vehicleIndex, byte[] key, byte[] value) {
-    long writeIndex = payload.parseWriteIndex(hashKey(key), value);
-    return writeIndex >= 0 && Arrays.equals(value, createValue(vehicleIndex, key, writeIndex))
-        ? writeIndex
+    long sequence = payload.parseWriteIndex(hashKey(key), value);
+    return sequence >= 0 && Arrays.equals(value, createValue(vehicleIndex, key, sequence))
+        ? sequence + (endsWith(key, LATEST_SUFFIX) ? getIndexOffset(KeyKind.LATEST) : 0)
         : -1;
   }
 
-  private static long hashKey(byte[] key) {
-    return Hashing.komihash5_0().hashBytesToLong(key);
+  /** Returns by how much the index of a write exceeds its sequence. */
+  int getIndexOffset(KeyKind kind) {
+    return usesLatestOption && kind == KeyKind.LATEST ? 1 : 0;
+  }
+
+  /** Both keys of a put with {@code LATEST} have one value, so they have the hash of their tag. */
+  private long hashKey(byte[] key) {
+    int length = usesLatestOption && !endsWith(key, SHARED_SUFFIX) ? Slots.findTagEnd(key) : key.length;
+    return Hashing.komihash5_0().hashBytesToLong(key, 0, length);
+  }
+
+  private static boolean endsWith(byte[] key, byte[] suffix) {
+    return Arrays.equals(key, Math.max(0, key.length - suffix.length), key.length, suffix, 0, suffix.length);
   }
 }

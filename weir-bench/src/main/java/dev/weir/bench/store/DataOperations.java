@@ -24,7 +24,8 @@ public interface DataOperations {
       @Nullable String writer,
       long sequence,
       @Nullable String context,
-      int ttlSeconds) {}
+      int ttlSeconds,
+ byte @Nullable [] latestKey) {}
 
   /** {@code sequence} is meaningful only with a {@code writer}. */
   record Sibling(byte[] value, @Nullable String writer, long sequence) {}

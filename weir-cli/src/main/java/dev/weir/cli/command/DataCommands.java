@@ -125,11 +125,21 @@ public final class DataCommands {
     @Option(names = "--ttl", paramLabel = "SECONDS", description = "Expire after this long.")
     @Nullable Long ttlSeconds;
 
+    @Option(
+        names = "--latest",
+        paramLabel = "KEY",
+        description =
+            "Also store the value under this key, without a TTL. Needs --writer and the same hash tag.")
+    @Nullable String latestKey;
+
     @Override
     int execute(WeirClient client, byte[] keyBytes) throws IOException {
       WriteOptions write = getWriteOptions();
       if (ttlSeconds != null) {
         write = write.withTtl(Duration.ofSeconds(ttlSeconds));
+      }
+      if (latestKey != null) {
+        write = write.withLatestKey(latestKey.getBytes(UTF_8));
       }
       return printOutcome(client.put(keyBytes, readValue(), write));
     }

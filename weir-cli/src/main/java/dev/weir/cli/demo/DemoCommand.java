@@ -71,7 +71,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--vehicles", description = "Default: 10 times --rate.")
   @Nullable Integer vehicleCount;
 
-  @Option(names = "--workload", description = "latest, history or mixed (the default).")
+  @Option(names = "--workload", description = "latest, history, reports or mixed (the default).")
   BenchConfig.Workload workload = BenchConfig.Workload.MIXED;
 
   @Option(names = "--distribution", description = "Of writes: uniform (the default) or zipf.")

@@ -105,6 +105,9 @@ final class ClientUpstream implements Upstream {
     if (request.ttlSeconds() != 0) {
       options = options.withTtl(Duration.ofSeconds(request.ttlSeconds()));
     }
+    if (request.latestKey() != null) {
+      options = options.withLatestKey(request.latestKey().getBytes());
+    }
     byte[] key = request.key().getBytes();
     return value == null ? client.delete(key, options) : client.put(key, value, options);
   }

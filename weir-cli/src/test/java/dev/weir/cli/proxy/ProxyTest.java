@@ -154,6 +154,8 @@ class ProxyTest {
         "KV.PUT k v CONTEXT \u00ff",
         "KV.PUT k v SEQ 1 WRITER " + "w".repeat(129),
         "KV.PUT k " + "v".repeat((1 << 20) + 1),
+        "KV.PUT {r}1 v WRITER w SEQ 1 LATEST {s}",
+        "KV.PUT {r}1 v WRITER w SEQ 1 LATEST {r}" + "k".repeat(1024),
         "SET k v",
         "PING",
         "COMMAND",
@@ -191,6 +193,18 @@ class ProxyTest {
       assertThat(client.multiGet(Collections.nCopies(100, "FIELDS".getBytes(UTF_8))))
           .allSatisfy(read -> assertThat(read.join().siblings()).isEmpty());
     }
+  }
+
+  /** The client sends the small value directly, and the large one through a coordinator. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20_000})
+  void storesAReportUnderBothKeys(int valueBytes) throws IOException {
+    String value = "v".repeat(valueBytes);
+    String tag = "{report" + valueBytes + "}";
+    String put = "KV.PUT %1$s1 %2$s WRITER w SEQ 1 TTL 60 LATEST %1$ss".formatted(tag, value);
+
+    assertThat(sendCommands(proxyPort, put, "GET " + tag + "s", "GET " + tag + "1"))
+        .isEqualTo(OK + ("$" + valueBytes + "\r\n" + value + "\r\n").repeat(2));
   }
 
   /** A context includes the time of its read. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value null for a delete
  * @param ttlSeconds 0 for no expiry
+ * @param latestKey a second key that gets the value without a TTL, or null
  */
 public record FrameRecord(
     byte[] key,
@@ -16,4 +17,18 @@ public record FrameRecord(
     long sequence,
     long ttlSeconds,
     DirectTime time,
-    Recipients recipients) {}
+    Recipients recipients,
+    byte @Nullable [] latestKey) {
+  /** A write of one key. */
+  public FrameRecord(
+      byte[] key,
+      byte @Nullable [] value,
+      byte[] writer,
+      long epoch,
+      long sequence,
+      long ttlSeconds,
+      DirectTime time,
+      Recipients recipients) {
+    this(key, value, writer, epoch, sequence, ttlSeconds, time, recipients, /* latestKey= */ null);
+  }
+}

@@ -11,6 +11,7 @@ package dev.weir.protocol.direct;
  *          [fallbackHash:i32]                             HAS_FALLBACK
  *          [replicaCount:u8 replicaHash:i32*]             HAS_REPLICAS
  *          sharedKeyBytes:u8 keySuffix:bytes
+ *          [sharedKeyBytes:u8 keySuffix:bytes]            HAS_LATEST_KEY
  *          [writerPrefix:bytes]                           HAS_WRITER, else the previous prefix
  *          [epoch:varint]                                 HAS_EPOCH
  *          sequence:delta
@@ -21,15 +22,15 @@ package dev.weir.protocol.direct;
  * </pre>
  *
  * <p>A {@code delta} is the zigzag varint of the difference from the previous record, or from 0.
- * The key starts with {@code sharedKeyBytes} of the previous key. No frame depends on another, so a
+ * The key starts with {@code sharedKeyBytes} of the previous record's key, and the latest key with
+ * those of its own record's key. No frame depends on another, so a
  * node can shed one without decoding it.
  *
  * <p>A compressed value comes from the {@link ValueCompressor} whose dictionary the connection last
  * sent. All {@code plainBytes} together fit in {@code plainPageCount} times 4 KiB, so that a node
  * can reserve them before it decodes the frame.
  *
- * <p>A flag that is not defined here is an error. Bit 9 is reserved for a second key with the same
- * value, and bit 10 for a low priority.
+ * <p>A flag that is not defined here is an error. Bit 10 is reserved for a low priority.
  */
 public final class WriteFrame {
   /** The argument of {@code DIRECT.CLOCK}. A node gives no sample for another version. */
@@ -54,6 +55,7 @@ public final class WriteFrame {
   static final int IS_COMPRESSED = 1 << 6;
   static final int HAS_EPOCH = 1 << 7;
   static final int IS_DELETE = 1 << 8;
+  static final int HAS_LATEST_KEY = 1 << 9;
 
   static final int DEFINED_FLAGS =
       HAS_TIME
@@ -64,7 +66,8 @@ public final class WriteFrame {
           | HAS_TTL
           | IS_COMPRESSED
           | HAS_EPOCH
-          | IS_DELETE;
+          | IS_DELETE
+          | HAS_LATEST_KEY;
 
   /** What precedes the first record. */
   static final DirectTime INITIAL_TIME = new DirectTime(0, 0, 0);

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes one {@link WriteFrame}. */
 public final class WriteFrameDecoder {
-  /** The most by which a record's key and writer exceed their bytes in the frame. */
+  /** The most by which a record's keys and writer exceed their bytes in the frame. */
   public static final int MAX_EXPANSION_BYTES =
-      WriteFrame.MAX_SHARED_KEY_BYTES + Limits.MAX_WRITER_BYTES;
+      2 * WriteFrame.MAX_SHARED_KEY_BYTES + Limits.MAX_WRITER_BYTES;
 
   private static final long[] NO_HASHES = {};
   private static final Recipients NO_RECIPIENTS = new Recipients(Recipients.NO_FALLBACK, NO_HASHES);
@@ -30,7 +30,7 @@ public final class WriteFrameDecoder {
   }
 
   /**
-   * Returns the records of {@code frame}, at least one. Each has a key and a writer within the
+   * Returns the records of {@code frame}, at least one. Each has keys and a writer within the
    * {@link Limits}. The ranges of its numbers are not checked.
    *
    * @param dictionary that of the frame's connection
@@ -72,12 +72,13 @@ public final class WriteFrameDecoder {
     }
     Recipients recipients = readRecipients(flags);
     key = readKey();
+    byte[] latestKey = (flags & WriteFrame.HAS_LATEST_KEY) != 0 ? readKey() : null;
     byte[] writer = readWriter(flags);
     long epoch = (flags & WriteFrame.HAS_EPOCH) != 0 ? fields.readVarint() : 0;
     sequence = fields.readDelta(sequence);
     long ttlSeconds = (flags & WriteFrame.HAS_TTL) != 0 ? fields.readVarint() : 0;
     byte[] value = isDelete ? null : readValue(flags);
-    return new FrameRecord(key, value, writer, epoch, sequence, ttlSeconds, time, recipients);
+    return new FrameRecord(key, value, writer, epoch, sequence, ttlSeconds, time, recipients, latestKey);
   }
 
   private byte[] readValue(long flags) {

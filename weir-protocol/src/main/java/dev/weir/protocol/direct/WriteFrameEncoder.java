@@ -50,6 +50,7 @@ public final class WriteFrameEncoder {
   public void appendRecord(ByteBuf output, FrameRecord record, byte @Nullable [] compressedValue) {
     byte[] writer = record.writer();
     byte[] value = record.value();
+    byte[] latestKey = record.latestKey();
     int prefixBytes = findWriterPrefixLength(writer, record.key());
     boolean hasTime = !record.time().equals(previousTime);
     boolean hasWriter =
@@ -64,12 +65,17 @@ public final class WriteFrameEncoder {
             | (record.ttlSeconds() != 0 ? WriteFrame.HAS_TTL : 0)
             | (compressedValue != null ? WriteFrame.IS_COMPRESSED : 0)
             | (record.epoch() != 0 ? WriteFrame.HAS_EPOCH : 0)
+            | (latestKey != null ? WriteFrame.HAS_LATEST_KEY : 0)
             | (value == null ? WriteFrame.IS_DELETE : 0));
     if (hasTime) {
       writeTime(record.time());
     }
     writeRecipients(recipients);
-    writeKey(record.key());
+    writeKey(record.key(), previousKey);
+    previousKey = record.key();
+    if (latestKey != null) {
+      writeKey(latestKey, record.key());
+    }
     if (hasWriter) {
       fields.writeBytes(writer, 0, prefixBytes);
       previousWriter = writer;
@@ -155,12 +161,11 @@ public final class WriteFrameEncoder {
     }
   }
 
-  private void writeKey(byte[] key) {
-    int mismatchIndex = Arrays.mismatch(key, previousKey);
+  private void writeKey(byte[] key, byte[] baseKey) {
+    int mismatchIndex = Arrays.mismatch(key, baseKey);
     int sharedBytes =
         Math.min(WriteFrame.MAX_SHARED_KEY_BYTES, mismatchIndex < 0 ? key.length : mismatchIndex);
     fields.writeByte(sharedBytes);
     fields.writeBytes(key, sharedBytes, key.length);
-    previousKey = key;
   }
 }

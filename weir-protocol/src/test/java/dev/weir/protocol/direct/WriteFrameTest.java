@@ -68,7 +68,8 @@ class WriteFrameTest {
         new DirectTime(selectNumber(), random.nextInt(2), random.nextInt(2)),
         new Recipients(
             random.nextBoolean() ? Recipients.NO_FALLBACK : random.nextInt(),
-            random.ints(random.nextInt(4)).asLongStream().toArray()));
+            random.ints(random.nextInt(4)).asLongStream().toArray()),
+        random.nextBoolean() ? null : createText(0, Limits.MAX_KEY_BYTES));
   }
 
   private List<FrameRecord> createRandomRecords(int recordCount) {
@@ -101,7 +102,7 @@ class WriteFrameTest {
     "0100 c002, a delete takes no TTL and no compression",
     "0101 48 00 016b 0177 00 8120, plainBytes=4097 exceeds 4096",
     "01ff 48 00 016b 0177 00 818001, plainBytes=16385 exceeds 16384",
-    "0100 8004, flags=0x200 has an undefined bit",
+    "0100 8004 00 016b 02, sharedKeyBytes=2",
     "0100 8008, flags=0x400 has an undefined bit",
     "0100 ffffffffffffffffffff, a varint exceeds 64 bits",
     "0100 a002, a delete takes no TTL",

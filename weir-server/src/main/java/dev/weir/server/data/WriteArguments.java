@@ -10,7 +10,8 @@ public record WriteArguments(
     byte @Nullable [] sequence,
     byte @Nullable [] context,
     byte @Nullable [] ttl,
-    byte @Nullable [] epoch) {
+    byte @Nullable [] epoch,
+    byte @Nullable [] latestKey) {
 
   /**
    * Checks the syntax; the coordinator checks the limits. {@code value} is null for a delete.
@@ -38,6 +39,8 @@ public record WriteArguments(
         epoch == null ? 0 : Arguments.parseInteger("EPOCH", epoch, 0),
         sequence == null ? 0 : Arguments.parseInteger("SEQ", sequence, 0),
         context,
-        ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1));
+        ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1),
+        /* hasEarlierCopy= */ false,
+        latestKey == null ? null : new Key(latestKey));
   }
 }

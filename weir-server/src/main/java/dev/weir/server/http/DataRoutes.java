@@ -95,7 +95,7 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> write(
       DataService service, HttpCall call, byte @Nullable [] value) {
-    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch"));
+    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch", "latest"));
     Map<String, byte[]> parameters = call.parameters();
     var options =
         new WriteArguments(
@@ -103,7 +103,8 @@ public final class DataRoutes {
             parameters.get("seq"),
             parameters.get("context"),
             parameters.get("ttl"),
-            parameters.get("epoch"));
+            parameters.get("epoch"),
+ parameters.get("latest"));
     var reply = new CompletableFuture<HttpReply>();
     service.write(
         options.toRequest(key, value),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The commands, most frequent first. */
 enum Command {
   DIRECT_WRITE(Kind.WRITE, 1, 1),
-  KV_PUT(Kind.WRITE, 2, 14),
+  KV_PUT(Kind.WRITE, 2, 16),
   DIRECT_READ(Kind.READ, 2, 2),
   KV_GET(Kind.READ, 1, 2),
   KV_MGET(Kind.READ, 1, Integer.MAX_VALUE),

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataCommands {
   private static final List<String> WRITE_OPTIONS =
-      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH", "ATTEMPT");
+      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH", "ATTEMPT", "LATEST");
 
   /** Bounds what an unordered connection, which gets no backpressure, can queue. */
   private static final int MAX_OPERATION_COUNT = 16_384;
@@ -92,6 +92,9 @@ final class DataCommands {
       return QUEUE_FULL;
     }
     var write = new Write(session, call, parseWrite(arguments, value));
+    if (write.latestKeyLock != null) {
+      session.sequencer.submitLock(write.latestKeyLock);
+    }
     session.sequencer.submitOperation(write);
     write.hasWaited = true;
     return null;
@@ -228,7 +231,7 @@ final class DataCommands {
   private static WriteRequest parseWrite(byte[][] arguments, byte @Nullable [] value) {
     byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, value == null ? 2 : 3);
     WriteRequest request =
-        new WriteArguments(values[0], values[1], values[2], values[3], values[4])
+        new WriteArguments(values[0], values[1], values[2], values[3], values[4], values[6])
             .toRequest(new Key(arguments[1]), value);
     boolean isRetry = values[5] != null && Arguments.parseInteger("ATTEMPT", values[5], 1) > 1;
     if (isRetry && request.writer() == null) {
@@ -242,6 +245,8 @@ final class DataCommands {
     private final Call call;
     private final WriteRequest request;
     private final int requestBytes;
+    private final KeySequencer.@Nullable Operation latestKeyLock;
+    private int missingLockCount;
     private long startedNanos;
 
     /** False while it is being submitted, in a turn that has already checked for a pause. */
@@ -254,10 +259,17 @@ final class DataCommands {
       this.request = request;
       requestBytes = call.requestBytes;
       call.usesSloppyQuorum = request.writer() == null || request.context() == null;
+      Key latestKey = request.latestKey();
+      latestKeyLock =
+          latestKey == null ? null : new KeySequencer.SecondKeyLock(latestKey.getHash(), this);
+      missingLockCount = latestKey == null ? 1 : 2;
     }
 
     @Override
     void start() {
+      if (--missingLockCount > 0) {
+        return;
+      }
       session.writeWindow.startWrite(requestBytes, loop.getNanos());
       if (writerQueues == null || request.writer() == null) {
         recordStart();
@@ -307,6 +319,9 @@ final class DataCommands {
     private void finishWrite(ReplyWriter reply) {
       session.replies.releaseRequestBytes(call);
       session.replies.finishCall(call, reply);
+      if (latestKeyLock != null) {
+        session.sequencer.releaseOperation(latestKeyLock);
+      }
       session.sequencer.finishOperation(this);
     }
   }

@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
@@ -75,15 +76,18 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
     for (FrameRecord record : records) {
       var key = new Key(record.key());
       service.getHotKeys().recordWrite(key);
-      batch.addWrite(
-          key,
-          record.value(),
-          record.writer(),
-          record.epoch(),
-          record.sequence(),
-          record.ttlSeconds(),
-          record.time(),
-          record.recipients());
+      var request =
+          new WriteRequest(
+              key,
+              record.value(),
+              record.writer(),
+              record.epoch(),
+              record.sequence(),
+              /* context= */ null,
+              record.ttlSeconds(),
+              /* hasEarlierCopy= */ false,
+              record.latestKey() == null ? null : new Key(record.latestKey()));
+      batch.addWrite(request, record.time(), record.recipients());
     }
     long receivedNanos = call.receipt.receivedNanos();
     service.recordFurtherOperations(records.length - 1);

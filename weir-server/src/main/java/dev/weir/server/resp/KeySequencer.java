@@ -46,6 +46,21 @@ final class KeySequencer {
     }
   }
 
+  /** The position of a write on its second key. The write's {@code start} runs once per key. */
+  static final class SecondKeyLock extends Operation {
+    private final Operation write;
+
+    SecondKeyLock(long keyHash, Operation write) {
+      super(keyHash, true);
+      this.write = write;
+    }
+
+    @Override
+    void start() {
+      write.start();
+    }
+  }
+
   /** The operations on one key hash. A collision only adds an unnecessary wait. */
   private static final class KeyLock {
     boolean isWrite;
@@ -194,6 +209,12 @@ final class KeySequencer {
     startReadyOperations();
   }
 
+  /** Call just before submitting its write. It counts as no operation. */
+  void submitLock(Operation secondKeyLock) {
+    queueWholeBatch();
+    queueOperation(secondKeyLock);
+  }
+
   /**
    * Submits one or more reads. Each is created only when it is next to start, or when a later
    * operation needs its position. Thousands of waiting reads would prolong every collection pause.
@@ -273,6 +294,12 @@ final class KeySequencer {
     } else if (!operation.isWrite) {
       getWindow(operation).runningCount--;
     }
+    releaseOperation(operation);
+    startReadyOperations();
+  }
+
+  /** Gives up the position of {@code operation} on its key, and starts nothing. */
+  void releaseOperation(Operation operation) {
     if (operation.writeGroup != null) {
       operation.writeGroup.writeCount--;
       if (operation.holdsLock) {
@@ -284,7 +311,6 @@ final class KeySequencer {
     if (operation.holdsLock) {
       releaseLock(operation.keyHash);
     }
-    startReadyOperations();
   }
 
   private void releaseLock(long keyHash) {

@@ -63,7 +63,8 @@ final class WriterQueues {
         && isPlainPut(next)
         && next.epoch() == previous.epoch()
         && next.sequence() > previous.sequence()
-        && next.ttlSeconds() == previous.ttlSeconds();
+        && next.ttlSeconds() == previous.ttlSeconds()
+        && Objects.equals(next.latestKey(), previous.latestKey());
   }
 
   private static boolean isPlainPut(WriteRequest request) {

@@ -48,6 +48,12 @@ public final class KeyOracle {
     return attempt;
   }
 
+  public WriteAttempt addLatestAttempt(WriteRecord write, RequestInterval interval) {
+    WriteAttempt attempt = addAttempt(write, interval);
+    attempt.isForLatestKey = true;
+    return attempt;
+  }
+
   /** Records that an old disk with {@code values} has returned to service. */
   public void recordOldDisk(Set<String> values) {
     for (String value : values) {

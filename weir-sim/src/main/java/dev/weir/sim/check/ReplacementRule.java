@@ -87,7 +87,7 @@ final class ReplacementRule {
     if (!replacer.isOkBefore(attempt.interval.startNanos)) {
       return false;
     }
-    if (attempt.outcome == WriteOutcome.OK) {
+    if (attempt.outcome == WriteOutcome.OK && !attempt.isForLatestKey) {
       return true;
     }
     for (Map.Entry<String, Long> shown : history.lastShownNanos.entrySet()) {

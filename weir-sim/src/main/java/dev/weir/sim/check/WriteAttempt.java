@@ -10,6 +10,9 @@ public final class WriteAttempt {
   @Nullable WriteOutcome outcome;
   boolean isSuperseded;
 
+  /** It names the key in {@code LATEST}, so it gets {@code OK} behind a higher sequence too. */
+  boolean isForLatestKey;
+
   /** A disk with its value returned to service while this attempt was unacknowledged. */
   boolean wasOnOldDisk;
 

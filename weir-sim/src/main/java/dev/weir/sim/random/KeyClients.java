@@ -30,7 +30,12 @@ final class KeyClients {
   private static final int LARGE_VALUE_BYTES = 40_000;
 
   /** A write as the oracle and as a node see it. */
-  record Write(WriteRecord record, WriteRequest request) {}
+  record Write(WriteRecord record, WriteRequest request) {
+    /** Returns the write as the oracle of its latest key sees it. */
+    WriteRecord getLatestRecord() {
+      return changeTtl(this, 0).record;
+    }
+  }
 
   private record Context(ReadResult result, ContextRead read) {}
 
@@ -123,7 +128,7 @@ final class KeyClients {
             request.epoch(),
             request.sequence(),
             request.context(),
-            ttlSeconds));
+            ttlSeconds).withLatestKey(request.latestKey()));
   }
 
   /** Sets each writer's counter to a random lower value. */
@@ -156,6 +161,35 @@ final class KeyClients {
     long sequence = hasWriter ? (sequences[writerIndex] += random.nextInt(10)) : 0;
     long ttlSeconds = !isDelete && random.nextDouble() < ttlShare ? drawTtlSeconds() : 0;
     return addWrite(isDelete, writerIndex, sequence, context, ttlSeconds);
+  }
+
+  /** Returns whether no write of the key has a TTL, as those of a report's latest key have none. */
+  boolean acceptsReports() {
+    return ttlShare == 0 && writes.stream().allMatch(it -> it.record.ttlSeconds() == 0);
+  }
+
+  /** Returns this key's next put as a report, which also stores the value under {@code history}. */
+  Write createReport(KeyClients history) {
+    int index = Math.max(0, writerIndex);
+    sequences[index] += random.nextInt(10);
+    Write latest = addWrite(false, index, sequences[index], null, 0);
+    WriteRequest request = latest.request;
+    var reportRequest =
+        new WriteRequest(
+                history.key,
+                request.value(),
+                request.writer(),
+                request.epoch(),
+                request.sequence(),
+                /* context= */ null,
+                /* ttlSeconds= */ 0)
+            .withLatestKey(key);
+    Write report =
+        changeTtl(
+            new Write(latest.record, reportRequest),
+            random.nextDouble() < history.ttlShare ? history.drawTtlSeconds() : 0);
+    history.writes.add(report);
+    return report;
   }
 
   /** Returns a value without a TTL and its delete, as the first writes of the key. */

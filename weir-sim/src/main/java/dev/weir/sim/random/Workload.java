@@ -1,5 +1,6 @@
 package dev.weir.sim.random;
 
+import java.util.function.Consumer;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
@@ -291,8 +292,11 @@ final class Workload {
   }
 
   private TrackedKey addKey() {
-    String name =
-        keyPrefix + keys.size() + "{" + keyPrefix.charAt(0) + keys.size() % TAG_COUNT + "}";
+    return addKey("{" + keyPrefix.charAt(0) + keys.size() % TAG_COUNT + "}");
+  }
+
+  private TrackedKey addKey(String tag) {
+    String name = keyPrefix + keys.size() + tag;
     Key key = Key.of(name);
     var tracked =
         new TrackedKey(
@@ -308,7 +312,11 @@ final class Workload {
   }
 
   private TrackedKey addIdleKey() {
-    TrackedKey added = addKey();
+    return makeIdle(addKey());
+  }
+
+  /** {@code added} is the last key. */
+  private TrackedKey makeIdle(TrackedKey added) {
     keys.add(0, keys.remove(keys.size() - 1));
     return added;
   }
@@ -407,6 +415,8 @@ final class Workload {
       sender.openRequest().ifPresent(request -> sendRangeRead(tracked.key, request));
     } else if (random.nextInt(40) == 0) {
       sendWriteBurst(tracked);
+    } else if (addsKeys && tracked.clients.acceptsReports() && random.nextInt(6) == 0) {
+      sendReport(tracked);
     } else if (random.nextBoolean()) {
       sendRead(tracked);
     } else {
@@ -445,6 +455,40 @@ final class Workload {
     }
   }
 
+  /**
+   * Sends a put with {@code latest} as its latest key, often after later ones. Its own key is new,
+   * or has the writes of other clients.
+   */
+  private void sendReport(TrackedKey latest) {
+    String name = latest.key.toString();
+    String tag = name.substring(name.indexOf('{'));
+    List<TrackedKey> others =
+        keys.stream().filter(it -> !it.equals(latest) && it.key.toString().endsWith(tag)).toList();
+    TrackedKey history =
+        others.isEmpty() || random.nextInt(3) == 0
+            ? makeIdle(addKey(tag))
+            : pickRandom(random, others);
+    Write report = latest.clients.createReport(history.clients);
+    long delayMs = random.nextInt(3) == 0 ? random.nextInt(3_000) : 0;
+    scheduleWhileRunning(delayMs, () -> sendWrite(history, report, 0));
+  }
+
+  /** Returns the receiver of the acknowledgement, which holds for the latest key too. */
+  private Consumer<WriteOutcome> addLatestAttempt(Write write, Request request) {
+    Key latestKey = write.request().latestKey();
+    if (latestKey == null) {
+      return outcome -> {};
+    }
+    TrackedKey latest = keys.stream().filter(it -> it.key.equals(latestKey)).findAny().orElseThrow();
+    WriteAttempt attempt = latest.oracle.addLatestAttempt(write.getLatestRecord(), request.interval);
+    return outcome -> {
+      faults.counters().increment("report " + outcome);
+      attempt.recordAcknowledgement(outcome);
+      checkDurability(latest);
+      scheduleWhileRunning(random.nextInt(3), () -> sendRead(latest));
+    };
+  }
+
   /** Writes of one instant share batches, in which a key can occur several times. */
   private void sendWriteBurst(TrackedKey first) {
     for (int i = random.nextInt(2, MAX_WRITE_BURST_SIZE + 1); i > 0; i--) {
@@ -470,6 +514,7 @@ final class Workload {
   private WriteAttempt sendAttempt(
       TrackedKey tracked, Write write, Request request, @Nullable WriteAttempt directAttempt) {
     WriteAttempt attempt = tracked.oracle.addAttempt(write.record(), request.interval);
+    Consumer<WriteOutcome> acknowledgeLatest = addLatestAttempt(write, request);
     request.sendWrite(
         attempt,
         write.request(),
@@ -483,6 +528,7 @@ final class Workload {
           }
           if (response.isSuccess()) {
             attempt.recordAcknowledgement(response.getResult());
+            acknowledgeLatest.accept(response.getResult());
             checkDurability(tracked);
             if (response.getResult() == WriteOutcome.HINTED) {
               tracked.clients.recordHintedWrite();

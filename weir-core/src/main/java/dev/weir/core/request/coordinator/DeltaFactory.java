@@ -1,5 +1,6 @@
 package dev.weir.core.request.coordinator;
 
+import dev.weir.protocol.LatestKeyRule;
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.ring.Topology;
@@ -197,6 +198,21 @@ final class DeltaFactory {
     if (request.value() == null && request.writer() == null && request.context() == null) {
       throw new RefusedException(
           ErrorCode.ERR, "a delete needs a writer and sequence, a context, or both");
+    }
+    if (request.latestKey() != null) {
+      validateLatestKey(request, request.latestKey().getBytes());
+    }
+  }
+
+  /** A context and a generated dot belong to one key, so neither can serve a second one. */
+  private static void validateLatestKey(WriteRequest request, byte[] latestKey) {
+    checkLength("the LATEST key", latestKey, Limits.MAX_KEY_BYTES);
+    String violation =
+        request.value() == null || request.writer() == null || request.context() != null
+            ? "LATEST needs a put with WRITER and SEQ, and without CONTEXT"
+            : LatestKeyRule.findViolation(request.key().getBytes(), latestKey);
+    if (violation != null) {
+      throw new RefusedException(ErrorCode.ERR, violation);
     }
   }
 

@@ -101,7 +101,7 @@ final class DirectBatchOperation {
     KeyState delta =
         service.coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, time);
     entry.delta = delta;
-    entry.storedIndex = stored.addWrite(placement, request.key(), delta, isSpare);
+    entry.storedIndex = stored.addWrite(placement, request.key(), request.latestKey(), delta, isSpare);
   }
 
   private boolean isFallback(Entry entry) {
@@ -165,7 +165,7 @@ final class DirectBatchOperation {
     if (placement.transfer() != null
         || !service.replicaHashes.hasAllReplicas(
             view, placement.partitionIndex(), entry.recipients.replicaHashes())) {
-      new DirectForwarding(service.coordinator.dispatcher, entry.request.key(), view, nowNanos)
+      new DirectForwarding(service.coordinator.dispatcher, entry.request, view, nowNanos)
           .sendCopies(entry.delta, entry.recipients, needsSpareCopy(placement));
     }
   }

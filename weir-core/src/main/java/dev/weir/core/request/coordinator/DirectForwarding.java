@@ -1,5 +1,6 @@
 package dev.weir.core.request.coordinator;
 
+import org.jspecify.annotations.Nullable;
 import dev.weir.core.cluster.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.request.replica.ReplicaAckIssuer;
@@ -26,10 +27,13 @@ final class DirectForwarding extends Operation<Void> {
         public void onFailure(ErrorCode code, String message) {}
       };
 
-  DirectForwarding(Dispatcher dispatcher, Key key, ClusterView view, long nowNanos) {
+  private final @Nullable Key latestKey;
+
+  DirectForwarding(Dispatcher dispatcher, WriteRequest request, ClusterView view, long nowNanos) {
     super(
         dispatcher,
-        new Start<>(key, view, nowNanos, nowNanos, /* needsMargin= */ false, NO_CALLBACK));
+        new Start<>(request.key(), view, nowNanos, nowNanos, /* needsMargin= */ false, NO_CALLBACK));
+    latestKey = request.latestKey();
   }
 
   void sendCopies(KeyState delta, Recipients recipients, boolean needsSpareCopy) {
@@ -46,7 +50,7 @@ final class DirectForwarding extends Operation<Void> {
     if (lacksCopy && recipients.fallbackHash() == Recipients.NO_FALLBACK && needsSpareCopy) {
       Peer fallback = findFirstPeer(placement.fallbacks(), Peer::isUsable);
       if (fallback != null) {
-        sendDelta(fallback, delta, /* isSpare= */ true, startNanos);
+        sendDelta(fallback, delta, latestKey, /* isSpare= */ true, startNanos);
       }
     }
   }
@@ -64,7 +68,7 @@ final class DirectForwarding extends Operation<Void> {
     boolean isSpare = placement.isTransferTarget(owner);
     return peer != null
         && isSelected(peer)
-        && sendDelta(peer, delta, isSpare, startNanos).isPending();
+        && sendDelta(peer, delta, latestKey, isSpare, startNanos).isPending();
   }
 
   static boolean containsHash(long[] hashes, long expectedHash) {

@@ -51,22 +51,8 @@ public final class DirectWriteBatch {
     entries = new ArrayList<>(expectedCount);
   }
 
-  /**
-   * Adds a record, and keeps its arrays.
-   *
-   * @param value null for a delete
-   * @param ttlSeconds 0 for no expiry
-   */
-  public void addWrite(
-      Key key,
-      byte @Nullable [] value,
-      byte[] writer,
-      long epoch,
-      long sequence,
-      long ttlSeconds,
-      DirectTime time,
-      Recipients recipients) {
-    var request = new WriteRequest(key, value, writer, epoch, sequence, null, ttlSeconds);
+  /** Adds a record. {@code request} has a writer and no context. */
+  public void addWrite(WriteRequest request, DirectTime time, Recipients recipients) {
     entries.add(new Entry(request, time, recipients));
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.core.request.coordinator;
 
+import dev.weir.core.version.Key;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
 import dev.weir.core.clock.StampState;
@@ -49,6 +50,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
   final WriteCopies copies;
   final WriteSender sender;
   final boolean hasContext;
+  final @Nullable Key latestKey;
   private final Admission admission;
   private final int sizeBytes;
   private final long timeoutNanos;
@@ -94,6 +96,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     this.admission = admission;
     this.timeoutNanos = start.deadlineNanos() - start.nowNanos();
     this.hasContext = request.context() != null;
+    this.latestKey = request.latestKey();
     this.delta = new WriteDelta(deltaFactory, request, token, dispatcher.context.stamps());
     this.isFirstStampFromStoppedClock = dispatcher.context.stamps().isStopped();
     this.copies = new WriteCopies(this, request.hasEarlierCopy());
@@ -260,8 +263,7 @@ final class WriteOperation extends Operation<WriteOutcome> {
     if (stamps != null) {
       dispatcher.context.stamps().adoptState(stamps);
     }
-    if (stamps != null
-        || (status != ApplyResult.Status.DURABLE && status != ApplyResult.Status.FAILED)) {
+    if (stamps != null || !mayHaveStoredCopy(status)) {
       copies.removePossibleCopy();
       if (!copies.hasPossibleCopy() && !isActive()) {
         delta.finishDot(DotGenerator.Outcome.REFUSED);
@@ -294,6 +296,15 @@ final class WriteOperation extends Operation<WriteOutcome> {
     }
     recordResult(attempt, reply, nowNanos);
     advanceIfActive(nowNanos);
+  }
+
+  private boolean mayHaveStoredCopy(ApplyResult.Status status) {
+    return switch (status) {
+      case DURABLE, FAILED -> true;
+      case SUPERSEDED, NOT_ADMITTED -> false;
+      // The limit may be that of the latest key alone.
+      case TOO_MANY_SIBLINGS, TOO_MUCH_METADATA, METADATA_BUDGET_EXCEEDED -> latestKey != null;
+    };
   }
 
   private void recordResult(Attempt attempt, WriteReply reply, long nowNanos) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ttlSeconds 0 for no expiry
  * @param hasEarlierCopy whether a node may have stored an earlier attempt, for which a refusal must
  *     hold too
+ * @param latestKey a second key that gets the value without a TTL, or null
  */
 public record WriteRequest(
     Key key,
@@ -22,12 +23,13 @@ public record WriteRequest(
     long sequence,
     byte @Nullable [] context,
     long ttlSeconds,
-    boolean hasEarlierCopy) {
+    boolean hasEarlierCopy,
+    @Nullable Key latestKey) {
   /** The error of a write with a writer whose context has seen a write that no quorum holds. */
   public static final String UNREPLICATED_CONTEXT_MESSAGE =
       "the context has seen a write that is on no quorum of the replicas; read the key again";
 
-  /** A first attempt. */
+  /** A first attempt of one key. */
   public WriteRequest(
       Key key,
       byte @Nullable [] value,
@@ -36,7 +38,7 @@ public record WriteRequest(
       long sequence,
       byte @Nullable [] context,
       long ttlSeconds) {
-    this(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ false);
+    this(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ false, /* latestKey= */ null);
   }
 
   /** A first attempt in epoch 0. */
@@ -52,7 +54,12 @@ public record WriteRequest(
 
   public WriteRequest withEarlierCopy() {
     return new WriteRequest(
-        key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true);
+        key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true, latestKey);
+  }
+
+  public WriteRequest withLatestKey(@Nullable Key newLatestKey) {
+    return new WriteRequest(
+        key, value, writer, epoch, sequence, context, ttlSeconds, hasEarlierCopy, newLatestKey);
   }
 
   /** Fails {@code callback} and returns false if every coordinator would refuse this request. */

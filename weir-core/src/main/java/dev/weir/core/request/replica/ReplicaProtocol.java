@@ -38,6 +38,7 @@ public final class ReplicaProtocol {
   /**
    * One client write.
    *
+   * @param latestKey a second key of the partition that gets the value without a TTL, or null
    * @param isSpare whether a replica has already stored the write. The recipient applies it as a
    *     hint, and may refuse it to save space.
    * @param holderEpoch that of the partition's former holders in the coordinator's view
@@ -46,13 +47,21 @@ public final class ReplicaProtocol {
       long requestId,
       int partitionIndex,
       Key key,
+      @Nullable Key latestKey,
       KeyState delta,
       boolean isSpare,
       long holderEpoch) {
+    private static final int IS_SPARE = 1;
+    private static final int HAS_LATEST_KEY = 2;
+    private static final int FLAG_BITS = 2;
+
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
-      Wire.writeVarLong(output, holderEpoch << 1 | (isSpare ? 1 : 0));
+      Wire.writeVarLong(output, holderEpoch << FLAG_BITS | (isSpare ? IS_SPARE : 0) | (latestKey == null ? 0 : HAS_LATEST_KEY));
       Key.CODEC.encode(key, output);
+      if (latestKey != null) {
+        Key.CODEC.encode(latestKey, output);
+      }
       KeyStateCodec.WITH_VALUES.encode(delta, output);
     }
 
@@ -61,13 +70,22 @@ public final class ReplicaProtocol {
       int partitionIndex = input.readUnsignedShort();
       long epochAndFlags = Wire.readVarLong(input);
       Key key = Key.CODEC.decode(input);
+      Key latestKey = (epochAndFlags & HAS_LATEST_KEY) == 0 ? null : Key.CODEC.decode(input);
       KeyState delta = KeyStateCodec.WITH_VALUES.decode(input);
       if (delta.versions().size() != 1) {
         throw new IllegalArgumentException("a write has versionCount=" + delta.versions().size());
       }
+      Version version = delta.versions().get(0);
+      if (latestKey != null
+          && (latestKey.getSlot() != key.getSlot()
+              || version.value() == null
+              || !version.dot().actor().isWriter())) {
+        throw new IllegalArgumentException(
+            "a write with a latest key needs one slot, a value and a writer");
+      }
 
       return new Write(
-          requestId, partitionIndex, key, delta, (epochAndFlags & 1) != 0, epochAndFlags >>> 1);
+          requestId, partitionIndex, key, latestKey, delta, (epochAndFlags & IS_SPARE) != 0, epochAndFlags >>> FLAG_BITS);
     }
   }
 

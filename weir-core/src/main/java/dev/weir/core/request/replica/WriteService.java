@@ -73,8 +73,8 @@ public final class WriteService {
             () -> {
               scheduler.recordForegroundWrite(
                   batch.valueBytes, context.loop().getNanos() - startNanos);
-              for (int i = 0; i < records.getCount(); i++) {
-                handoff.recordHint(records.getPartitionIndex(i), batch.isSpare[i]);
+              for (int i = 0; i < batch.getCount(); i++) {
+                handoff.recordHint(batch.getPartitionIndex(i), batch.isSpare[i]);
               }
               onCompletion.run();
             });
