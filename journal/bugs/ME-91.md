@@ -1,6 +1,6 @@
 # ME-91: A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS`
 
-Status: open
+Status: open, only after corruption
 
 **Found by** an independent reviewer (a model), after narrowing the simulator's check of that warning to rollbacks and clones.
 
@@ -9,8 +9,8 @@ No directory was rolled back or cloned, and no write is lost. It occurred for 1 
 
 **Cause**, by reading. `LateLossDetector.followView` counts every change of the peers as a catch-up, also for a directory that has just started empty and has no copy that counts. A peer's first answer after that change is then late.
 
-**Possible fix.** A change of the peers could be ignored until a copy of the directory has counted. That was not tried.
+**Fix for an empty disk.** A change of the peers is ignored while the directory is empty and unverified. A random seed had shown a second trigger: the empty node got its first view from a replaced node, and then the current one.
 
-**Tests.** `ErasedDiskTest.clusterBecomesHealthyIfTheDiskIsErasedDuringARingChange` is expected to fail, and its control erases the disk after the change. `LossReports.mayLookRolledBack` excuses this case in the random simulation. Remove that with the fix.
+**Tests.** `ErasedDiskTest.clusterBecomesHealthyIfTheDiskIsErasedDuringARingChange` and its control, which erases the disk after the change. The random simulation no longer excuses this case.
 
 **After corruption.** A recovery that finds corruption raised the same warning in 1 seed of 3,550. The random simulation does not excuse that. Its cause is not traced, and it has no directed test.

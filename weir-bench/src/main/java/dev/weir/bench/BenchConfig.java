@@ -51,7 +51,9 @@ public final class BenchConfig {
   private static final int WRITE_RATE_PER_THREAD = 300_000;
   private static final long MAX_START_DELAY_MS = 3_600_000;
 
-  @Option(names = "--workload", description = "latest, history, mixed or reports (both keys in one write).")
+  @Option(
+      names = "--workload",
+      description = "latest, history, mixed or reports (both keys in one write).")
   public Workload workload = Workload.MIXED;
 
   @Option(names = "--distribution", description = "Vehicle choice for writes: uniform or zipf.")
@@ -201,7 +203,8 @@ public final class BenchConfig {
           "--vehicles=%d leaves no vehicle for thread %d of generator %d"
               .formatted(vehicleCount, workerIndex, generatorIndex));
     }
-    return new KeySpace(runId, ids.toIntArray(), createPayload(runId, ids.size()), workload == Workload.REPORTS);
+    return new KeySpace(
+        runId, ids.toIntArray(), createPayload(runId, ids.size()), workload == Workload.REPORTS);
   }
 
   private Payload createPayload(String runId, int workerVehicleCount) {

@@ -1,10 +1,10 @@
 package dev.weir.client;
 
-import dev.weir.protocol.LatestKeyRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.FieldsKeyword;
+import dev.weir.protocol.LatestKeyRule;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.Slots;

@@ -126,7 +126,14 @@ public final class WriteOptions {
    */
   public WriteOptions withLatestKey(byte[] newLatestKey) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, newLatestKey.clone(), startNanos, receivedNanos);
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        newLatestKey.clone(),
+        startNanos,
+        receivedNanos);
   }
 
   /**

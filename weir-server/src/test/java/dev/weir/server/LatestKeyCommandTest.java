@@ -50,7 +50,9 @@ class LatestKeyCommandTest extends SharedCluster {
   })
   void refusesAnInvalidWriteAndStoresNothing(String command, String expectedMessage)
       throws IOException {
-    assertThat((String) client.call(command.split(" "))).startsWith("-ERR").contains(expectedMessage);
+    assertThat((String) client.call(command.split(" ")))
+        .startsWith("-ERR")
+        .contains(expectedMessage);
     assertThat(client.call("GET", "{b}1")).isNull();
     assertThat(client.call("GET", "{b}s")).isNull();
   }

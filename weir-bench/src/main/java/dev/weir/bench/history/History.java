@@ -104,7 +104,7 @@ public final class History {
         writeIndex,
         null,
         kind == KeyKind.HISTORY ? ttlSeconds : 0,
- hasLatestEntry(kind) ? keySpace.getKey(KeyKind.LATEST, vehicleIndex, writeIndex) : null);
+        hasLatestEntry(kind) ? keySpace.getKey(KeyKind.LATEST, vehicleIndex, writeIndex) : null);
   }
 
   /** Records and builds a write to a shared key, with the context of {@code basis} if given. */
@@ -126,7 +126,8 @@ public final class History {
         writer,
         writeIndex,
         basis == null || basis.context().isEmpty() ? null : basis.context(),
-        0, /* latestKey= */ null);
+        0,
+        /* latestKey= */ null);
   }
 
   public synchronized void recordWriteReply(long writeIndex, String code, long nowMs) {
@@ -248,8 +249,10 @@ public final class History {
     if (log.getKind(writeIndex) == KeyKind.HISTORY) {
       return sequence == writeIndex || (sequence == NONE && mayHaveExpired(writeIndex, nowMs));
     }
-    long visibleIndex = sequence == NONE ? NONE : sequence + keySpace.getIndexOffset(KeyKind.LATEST);
-    return visibleIndex >= writeIndex && visibleIndex <= highestSent[log.getVehicleIndex(writeIndex)];
+    long visibleIndex =
+        sequence == NONE ? NONE : sequence + keySpace.getIndexOffset(KeyKind.LATEST);
+    return visibleIndex >= writeIndex
+        && visibleIndex <= highestSent[log.getVehicleIndex(writeIndex)];
   }
 
   public synchronized void recordInvalidValue(Read read) {
@@ -272,7 +275,8 @@ public final class History {
         && log.getKind(writeIndex) == read.kind
         && log.getVehicleIndex(writeIndex) == read.vehicleIndex
         && (read.kind != KeyKind.HISTORY || writeIndex == read.writeIndex)
-        && (sibling.writer() == null || sibling.sequence() + keySpace.getIndexOffset(read.kind) == writeIndex)
+        && (sibling.writer() == null
+            || sibling.sequence() + keySpace.getIndexOffset(read.kind) == writeIndex)
         && (read.kind == KeyKind.SHARED
             || keySpace.getWriter(read.vehicleIndex).equals(sibling.writer()));
   }

@@ -124,11 +124,13 @@ public final class KeySpace {
 
   /** Both keys of a put with {@code LATEST} have one value, so they have the hash of their tag. */
   private long hashKey(byte[] key) {
-    int length = usesLatestOption && !endsWith(key, SHARED_SUFFIX) ? Slots.findTagEnd(key) : key.length;
+    int length =
+        usesLatestOption && !endsWith(key, SHARED_SUFFIX) ? Slots.findTagEnd(key) : key.length;
     return Hashing.komihash5_0().hashBytesToLong(key, 0, length);
   }
 
   private static boolean endsWith(byte[] key, byte[] suffix) {
-    return Arrays.equals(key, Math.max(0, key.length - suffix.length), key.length, suffix, 0, suffix.length);
+    return Arrays.equals(
+        key, Math.max(0, key.length - suffix.length), key.length, suffix, 0, suffix.length);
   }
 }

@@ -25,7 +25,7 @@ public interface DataOperations {
       long sequence,
       @Nullable String context,
       int ttlSeconds,
- byte @Nullable [] latestKey) {}
+      byte @Nullable [] latestKey) {}
 
   /** {@code sequence} is meaningful only with a {@code writer}. */
   record Sibling(byte[] value, @Nullable String writer, long sequence) {}

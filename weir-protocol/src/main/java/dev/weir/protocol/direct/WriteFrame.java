@@ -23,8 +23,8 @@ package dev.weir.protocol.direct;
  *
  * <p>A {@code delta} is the zigzag varint of the difference from the previous record, or from 0.
  * The key starts with {@code sharedKeyBytes} of the previous record's key, and the latest key with
- * those of its own record's key. No frame depends on another, so a
- * node can shed one without decoding it.
+ * those of its own record's key. No frame depends on another, so a node can shed one without
+ * decoding it.
  *
  * <p>A compressed value comes from the {@link ValueCompressor} whose dictionary the connection last
  * sent. All {@code plainBytes} together fit in {@code plainPageCount} times 4 KiB, so that a node

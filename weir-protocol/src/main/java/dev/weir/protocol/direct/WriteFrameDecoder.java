@@ -78,7 +78,8 @@ public final class WriteFrameDecoder {
     sequence = fields.readDelta(sequence);
     long ttlSeconds = (flags & WriteFrame.HAS_TTL) != 0 ? fields.readVarint() : 0;
     byte[] value = isDelete ? null : readValue(flags);
-    return new FrameRecord(key, value, writer, epoch, sequence, ttlSeconds, time, recipients, latestKey);
+    return new FrameRecord(
+        key, value, writer, epoch, sequence, ttlSeconds, time, recipients, latestKey);
   }
 
   private byte[] readValue(long flags) {

@@ -95,7 +95,9 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> write(
       DataService service, HttpCall call, byte @Nullable [] value) {
-    Key key = admitCall(service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch", "latest"));
+    Key key =
+        admitCall(
+            service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch", "latest"));
     Map<String, byte[]> parameters = call.parameters();
     var options =
         new WriteArguments(
@@ -104,7 +106,7 @@ public final class DataRoutes {
             parameters.get("context"),
             parameters.get("ttl"),
             parameters.get("epoch"),
- parameters.get("latest"));
+            parameters.get("latest"));
     var reply = new CompletableFuture<HttpReply>();
     service.write(
         options.toRequest(key, value),

@@ -1,9 +1,9 @@
 package dev.weir.server.resp;
 
-import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;

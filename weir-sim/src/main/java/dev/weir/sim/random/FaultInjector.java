@@ -74,7 +74,7 @@ final class FaultInjector {
     undos = new UndoSchedule(simulator, random, hasLongRounds, this::handleUndo);
     networkFaults = new NetworkFaults(cluster);
     health = new HealthHistory(cluster, networkFaults);
-    lossReports = new LossReports(cluster, dataLosses, health);
+    lossReports = new LossReports(cluster, dataLosses);
     operator = new Operator(cluster, faults.counters(), lossReports);
     clocks = new ClockHistory(cluster, health, dataLosses, countsDowntime);
     dataLosses.setClockRollbackListener(clocks::recordOldDisk);

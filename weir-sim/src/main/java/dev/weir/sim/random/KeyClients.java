@@ -122,13 +122,14 @@ final class KeyClients {
             record.context(),
             ttlSeconds),
         new WriteRequest(
-            request.key(),
-            request.value(),
-            request.writer(),
-            request.epoch(),
-            request.sequence(),
-            request.context(),
-            ttlSeconds).withLatestKey(request.latestKey()));
+                request.key(),
+                request.value(),
+                request.writer(),
+                request.epoch(),
+                request.sequence(),
+                request.context(),
+                ttlSeconds)
+            .withLatestKey(request.latestKey()));
   }
 
   /** Sets each writer's counter to a random lower value. */

@@ -11,11 +11,9 @@ import java.util.List;
 final class LossReports {
   private final SimulatedCluster cluster;
   private final DataLossLog dataLosses;
-  private final HealthHistory health;
   private long lastWarningNanos = -1;
 
-  LossReports(SimulatedCluster cluster, DataLossLog dataLosses, HealthHistory health) {
-    this.health = health;
+  LossReports(SimulatedCluster cluster, DataLossLog dataLosses) {
     this.dataLosses = dataLosses;
     this.cluster = cluster;
   }
@@ -57,11 +55,9 @@ final class LossReports {
         .anyMatch(host -> !cluster.getHosts().contains(host) || mayLookRolledBack(host));
   }
 
-  /** An erased disk needs a peer's old disk (ME-89), or a ring change after its loss (ME-91). */
+  /** An erased disk needs a peer's old disk (ME-89). */
   private boolean mayLookRolledBack(SimulatedHost host) {
-    long lossNanos = dataLosses.getFirstLossNanos(host);
-    return lossNanos >= 0
-        && (dataLosses.hasHadRollback() || health.getPlacementsUnchangedSinceNanos() >= lossNanos);
+    return dataLosses.getFirstLossNanos(host) >= 0 && dataLosses.hasHadRollback();
   }
 
   private void failRun(SimulatedHost host, String code, List<DataLoss> losses) {

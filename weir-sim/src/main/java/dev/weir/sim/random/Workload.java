@@ -1,6 +1,5 @@
 package dev.weir.sim.random;
 
-import java.util.function.Consumer;
 import static dev.weir.sim.random.KeyClients.getValueNames;
 import static dev.weir.sim.random.RandomChoices.pickRandom;
 
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -479,8 +479,10 @@ final class Workload {
     if (latestKey == null) {
       return outcome -> {};
     }
-    TrackedKey latest = keys.stream().filter(it -> it.key.equals(latestKey)).findAny().orElseThrow();
-    WriteAttempt attempt = latest.oracle.addLatestAttempt(write.getLatestRecord(), request.interval);
+    TrackedKey latest =
+        keys.stream().filter(it -> it.key.equals(latestKey)).findAny().orElseThrow();
+    WriteAttempt attempt =
+        latest.oracle.addLatestAttempt(write.getLatestRecord(), request.interval);
     return outcome -> {
       faults.counters().increment("report " + outcome);
       attempt.recordAcknowledgement(outcome);

@@ -9,7 +9,6 @@ import dev.weir.sim.disk.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node starts on an empty disk. No directory is rolled back or cloned. */
 class ErasedDiskTest {
@@ -21,9 +20,6 @@ class ErasedDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ME-91: a change of the peers makes their first answers late",
-      withExceptions = AssertionError.class)
   void clusterBecomesHealthyIfTheDiskIsErasedDuringARingChange() {
     checkEachNode(Duration.ZERO);
   }

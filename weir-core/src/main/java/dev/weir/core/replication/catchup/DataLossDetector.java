@@ -84,7 +84,7 @@ final class DataLossDetector {
   }
 
   void start() {
-    lateLosses.start();
+    lateLosses.start(() -> isDiskUnverified);
     diskCheck.addRollbackListener(this::handleRollback);
     diskCheck.setAnswerListener(lateLosses::recordAnswer);
     context.store().addDataLossListener(corruptPartitions::set);

@@ -7,6 +7,7 @@ import dev.weir.core.store.LogPosition;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,16 +51,19 @@ final class LateLossDetector {
     }
   }
 
-  void start() {
+  void start(BooleanSupplier isDiskUnverified) {
     blob.requestWrite();
-    context.topology().addListener(this::followView);
-    followView();
+    context.topology().addListener(() -> followView(isDiskUnverified.getAsBoolean()));
+    followView(isDiskUnverified.getAsBoolean());
   }
 
-  /** A transfer copies this directory as a catch-up does, and it changes the peers. */
-  private void followView() {
+  /**
+   * A transfer copies this directory as a catch-up does, and it changes the peers. An empty
+   * directory is no source before its own catch-up, and its first views can be old ones.
+   */
+  private void followView(boolean isDiskUnverified) {
     List<NodeId> peers = List.copyOf(context.getPeers());
-    if (!lastPeers.isEmpty() && !peers.equals(lastPeers)) {
+    if (!isDiskUnverified && !lastPeers.isEmpty() && !peers.equals(lastPeers)) {
       recordCatchUp();
     }
     lastPeers = peers;

@@ -1,6 +1,5 @@
 package dev.weir.core.request.coordinator;
 
-import dev.weir.protocol.LatestKeyRule;
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.ring.Topology;
@@ -16,6 +15,7 @@ import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.LatestKeyRule;
 import dev.weir.protocol.Limits;
 import java.util.List;
 import java.util.Objects;

@@ -101,7 +101,8 @@ final class DirectBatchOperation {
     KeyState delta =
         service.coordinator.deltaFactory.createDelta(request, VersionVector.EMPTY, time);
     entry.delta = delta;
-    entry.storedIndex = stored.addWrite(placement, request.key(), request.latestKey(), delta, isSpare);
+    entry.storedIndex =
+        stored.addWrite(placement, request.key(), request.latestKey(), delta, isSpare);
   }
 
   private boolean isFallback(Entry entry) {

@@ -1,6 +1,5 @@
 package dev.weir.core.request.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.cluster.health.Peer;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.request.replica.ReplicaAckIssuer;
@@ -12,6 +11,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.direct.Recipients;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of a direct write that its client does not send. The primary forwards them once it has
@@ -32,7 +32,8 @@ final class DirectForwarding extends Operation<Void> {
   DirectForwarding(Dispatcher dispatcher, WriteRequest request, ClusterView view, long nowNanos) {
     super(
         dispatcher,
-        new Start<>(request.key(), view, nowNanos, nowNanos, /* needsMargin= */ false, NO_CALLBACK));
+        new Start<>(
+            request.key(), view, nowNanos, nowNanos, /* needsMargin= */ false, NO_CALLBACK));
     latestKey = request.latestKey();
   }
 

@@ -164,7 +164,8 @@ abstract sealed class Operation<T>
     return (int) delta.getValueBytes() + key.getBytes().length;
   }
 
-  final Attempt sendDelta(Peer peer, KeyState delta, @Nullable Key latestKey, boolean isSpare, long nowNanos) {
+  final Attempt sendDelta(
+      Peer peer, KeyState delta, @Nullable Key latestKey, boolean isSpare, long nowNanos) {
     Attempt attempt = addAttempt(peer);
     var write =
         new ReplicaProtocol.Write(

@@ -1,6 +1,5 @@
 package dev.weir.core.request.coordinator;
 
-import dev.weir.core.version.Key;
 import static dev.weir.core.ring.Placement.QUORUM_SIZE;
 
 import dev.weir.core.clock.StampState;
@@ -12,6 +11,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.version.ContextToken;
 import dev.weir.core.version.DotGenerator;
+import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;

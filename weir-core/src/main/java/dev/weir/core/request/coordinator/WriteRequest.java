@@ -38,7 +38,16 @@ public record WriteRequest(
       long sequence,
       byte @Nullable [] context,
       long ttlSeconds) {
-    this(key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ false, /* latestKey= */ null);
+    this(
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        /* hasEarlierCopy= */ false,
+        /* latestKey= */ null);
   }
 
   /** A first attempt in epoch 0. */
@@ -54,7 +63,15 @@ public record WriteRequest(
 
   public WriteRequest withEarlierCopy() {
     return new WriteRequest(
-        key, value, writer, epoch, sequence, context, ttlSeconds, /* hasEarlierCopy= */ true, latestKey);
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        /* hasEarlierCopy= */ true,
+        latestKey);
   }
 
   public WriteRequest withLatestKey(@Nullable Key newLatestKey) {

@@ -175,7 +175,9 @@ final class WriteSender {
 
   private void sendWrite(Peer peer, boolean isSpare, long nowNanos) {
     if (!write.getOwnCopy().tryDelayCopy(peer, firstRequestId, nowNanos)
-        && write.sendDelta(peer, write.delta.getState(), write.latestKey, isSpare, nowNanos).isPending()) {
+        && write
+            .sendDelta(peer, write.delta.getState(), write.latestKey, isSpare, nowNanos)
+            .isPending()) {
       copies.addPossibleCopy();
     }
   }

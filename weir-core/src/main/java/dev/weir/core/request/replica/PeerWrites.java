@@ -91,7 +91,11 @@ final class PeerWrites {
         context.messenger().send(coordinator, ReplicaProtocol.WRITE_REPLY, List.of(refusal));
       } else {
         batch.addWrite(
-            Objects.requireNonNull(placement), write.key(), write.latestKey(), write.delta(), write.isSpare());
+            Objects.requireNonNull(placement),
+            write.key(),
+            write.latestKey(),
+            write.delta(),
+            write.isSpare());
         headers.add(header);
       }
     }

@@ -1,24 +1,24 @@
 package dev.weir.core.request.replica;
 
-import dev.weir.core.version.VersionVector;
-import dev.weir.core.version.Bounds;
-import dev.weir.core.version.Lifetime;
-import dev.weir.core.version.Version;
-import org.jspecify.annotations.Nullable;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
 import dev.weir.core.store.WriteBatch;
+import dev.weir.core.version.Bounds;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
+import dev.weir.core.version.Lifetime;
+import dev.weir.core.version.Version;
+import dev.weir.core.version.VersionVector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The admitted writes of one {@link WriteService#storeBatch}. A write with a latest key is two
  * consecutive records of the store, which share the value's array and the sync.
  *
- * <p>Invariant: such a write is {@code DURABLE} or {@code SUPERSEDED} only if its latest key durably
- * holds the value or a write that replaces it.
+ * <p>Invariant: such a write is {@code DURABLE} or {@code SUPERSEDED} only if its latest key
+ * durably holds the value or a write that replaces it.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -43,7 +43,8 @@ public final class ReplicaBatch {
   }
 
   /** Adds a write whose times the stamp clock has accepted, and returns its index. */
-  public int addWrite(Placement placement, Key key, @Nullable Key latestKey, KeyState delta, boolean isSpareCopy) {
+  public int addWrite(
+      Placement placement, Key key, @Nullable Key latestKey, KeyState delta, boolean isSpareCopy) {
     boolean isOwner = placement.isOwner(selfId);
     Origin origin = isOwner && !isSpareCopy ? Origin.CLIENT : Origin.HINT;
     Version version = delta.versions().get(0);

@@ -57,7 +57,11 @@ public final class ReplicaProtocol {
 
     private void encode(ByteBuf output) {
       output.writeLong(requestId).writeShort(partitionIndex);
-      Wire.writeVarLong(output, holderEpoch << FLAG_BITS | (isSpare ? IS_SPARE : 0) | (latestKey == null ? 0 : HAS_LATEST_KEY));
+      Wire.writeVarLong(
+          output,
+          holderEpoch << FLAG_BITS
+              | (isSpare ? IS_SPARE : 0)
+              | (latestKey == null ? 0 : HAS_LATEST_KEY));
       Key.CODEC.encode(key, output);
       if (latestKey != null) {
         Key.CODEC.encode(latestKey, output);
@@ -85,7 +89,13 @@ public final class ReplicaProtocol {
       }
 
       return new Write(
-          requestId, partitionIndex, key, latestKey, delta, (epochAndFlags & IS_SPARE) != 0, epochAndFlags >>> FLAG_BITS);
+          requestId,
+          partitionIndex,
+          key,
+          latestKey,
+          delta,
+          (epochAndFlags & IS_SPARE) != 0,
+          epochAndFlags >>> FLAG_BITS);
     }
   }
 
