@@ -18,6 +18,7 @@ import dev.weir.cli.command.ScanCommands;
 import dev.weir.cli.command.ServerCommand;
 import dev.weir.cli.command.StatusCommands;
 import dev.weir.cli.command.TransferCommand;
+import dev.weir.cli.command.UserCommand;
 import dev.weir.cli.demo.DemoCommand;
 import dev.weir.cli.proxy.ProxyCommand;
 import dev.weir.cli.train.TrainCommand;
@@ -63,6 +64,7 @@ public final class Main {
           ChangesCommand.class,
           RepairCommand.class,
           NodeCommand.class,
+          UserCommand.class,
           TransferCommand.class,
           BackupCommands.Backup.class,
           BackupCommands.Restore.class,

@@ -34,7 +34,10 @@ final class Authentication {
       return null;
     }
     sentPassword = password;
-    return QueryCommand.create(Replies::getText, "AUTH", password);
+    String user = credentials.getUser();
+    return user == null
+        ? QueryCommand.create(Replies::getText, "AUTH", password)
+        : QueryCommand.create(Replies::getText, "AUTH", user, password);
   }
 
   /** Like {@link #pollCommand}, for a connection whose handshake has ended. */

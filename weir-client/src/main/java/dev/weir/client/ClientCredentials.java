@@ -23,6 +23,7 @@ final class ClientCredentials implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientCredentials.class);
 
   private final List<ReloadableValue<?>> values = new ArrayList<>();
+  private final @Nullable String user;
   private final @Nullable String fixedPassword;
   private final @Nullable Supplier<String> filePassword;
   private final @Nullable Supplier<SslContext> sslContext;
@@ -31,7 +32,11 @@ final class ClientCredentials implements AutoCloseable {
           new DefaultThreadFactory("weir-client-credentials", true));
 
   ClientCredentials(
-      @Nullable String password, @Nullable Path passwordFile, @Nullable Path trustFile) {
+      @Nullable String user,
+      @Nullable String password,
+      @Nullable Path passwordFile,
+      @Nullable Path trustFile) {
+    this.user = user;
     fixedPassword = password;
     filePassword =
         passwordFile == null
@@ -76,6 +81,10 @@ final class ClientCredentials implements AutoCloseable {
 
   void pollFiles() {
     values.forEach(value -> value.pollFiles(LOGGER::info, LOGGER::warn));
+  }
+
+  @Nullable String getUser() {
+    return user;
   }
 
   @Nullable String getPassword() {

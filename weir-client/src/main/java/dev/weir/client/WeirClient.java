@@ -61,7 +61,7 @@ public final class WeirClient implements AutoCloseable {
 
   /** The commands of {@link #forwardQuery}. None changes data. */
   private static final Set<String> QUERY_NAMES =
-      Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES");
+      Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES", "KV.USERS");
 
   private final ClientCounters counters = new ClientCounters();
   private final ClientAdmission admission;
@@ -316,15 +316,32 @@ public final class WeirClient implements AutoCloseable {
    * @throws IllegalArgumentException if the command is not a supported query
    */
   public CompletableFuture<Reply> forwardQuery(List<byte[]> arguments) {
+    return forwardQuery(null, arguments);
+  }
+
+  /**
+   * As {@link #forwardQuery(List)}. Unless {@code user} is null, the node limits a range read, a
+   * scan or the change feed to that user's keys. This needs the client password.
+   */
+  public CompletableFuture<Reply> forwardQuery(@Nullable String user, List<byte[]> arguments) {
     String name =
         arguments.isEmpty() ? "" : new String(arguments.get(0), UTF_8).toUpperCase(Locale.ROOT);
-    boolean hasKey = !name.equals("KV.SCAN") && !name.equals("KV.CHANGES");
+    boolean hasKey = name.equals("KV.RANGE") || name.equals("KV.REPLICAS");
     if (!QUERY_NAMES.contains(name) || (hasKey && arguments.size() < 2)) {
       throw new IllegalArgumentException("arguments must be a command among " + QUERY_NAMES);
     }
+    List<byte[]> command = new ArrayList<>(arguments);
+    if (user != null) {
+      command.addAll(0, List.of("KV.AS".getBytes(UTF_8), user.getBytes(UTF_8)));
+    }
     return submitBySlot(
         hasKey ? Slots.getSlot(arguments.get(1)) : selectScanSlot(),
-        new QueryCommand<>(List.copyOf(arguments), Function.identity(), /* isHedged= */ false, 0));
+        new QueryCommand<>(command, Function.identity(), /* isHedged= */ false, 0));
+  }
+
+  /** Returns the name from {@link WeirClientBuilder#user}. */
+  public @Nullable String getUser() {
+    return credentials.getUser();
   }
 
   /** Asks the cluster for the names of the preferred replicas of {@code key}. */

@@ -13,6 +13,7 @@ public final class WeirClientBuilder {
   private static final int DEFAULT_PORT = 7400;
 
   private List<InetSocketAddress> seeds = List.of();
+  private @Nullable String user;
   private @Nullable String password;
   private @Nullable Path passwordFile;
   private @Nullable Path trustFile;
@@ -39,6 +40,15 @@ public final class WeirClientBuilder {
   /** Sets the seeds from {@code HOST[:PORT],...}. An IPv6 address goes in square brackets. */
   public WeirClientBuilder seeds(String seeds) {
     return seeds(Stream.of(seeds.split(",", -1)).map(seed -> parseSeed(seed.strip())).toList());
+  }
+
+  /**
+   * Sets the user whose password the client sends. By default, and for null or an empty name, the
+   * password is a shared one.
+   */
+  public WeirClientBuilder user(@Nullable String user) {
+    this.user = user == null || user.isEmpty() ? null : user;
+    return this;
   }
 
   /** Sets the password to send with {@code AUTH}. By default, and for null, none is sent. */
@@ -170,9 +180,12 @@ public final class WeirClientBuilder {
   }
 
   ClientConfig createConfig(boolean isInProcess) {
+    if (user != null && password == null && passwordFile == null) {
+      throw new IllegalArgumentException("user " + user + " needs a password");
+    }
     return new ClientConfig(
         seeds,
-        new ClientCredentials(password, passwordFile, trustFile),
+        new ClientCredentials(user, password, passwordFile, trustFile),
         timeout.toNanos(),
         eventLoopThreadCount,
         maxBatchDelay.toNanos(),

@@ -54,7 +54,7 @@ public abstract sealed class WeirException extends RuntimeException
     return switch (words[0]) {
       case "UNAVAILABLE" -> new OutcomeUnknownException(ErrorCode.UNAVAILABLE, detail);
       case "SUPERSEDED", "SIBLINGS" -> new ConflictException(ErrorCode.valueOf(words[0]), detail);
-      case "OVERLOADED", "TOOLARGE", "BADCONTEXT", "CURSOREXPIRED", "NOAUTH", "ERR" ->
+      case "OVERLOADED", "TOOLARGE", "BADCONTEXT", "CURSOREXPIRED", "NOAUTH", "NOPERM", "ERR" ->
           new RefusedException(ErrorCode.valueOf(words[0]), detail);
       case "MOVED" ->
           new RefusedException(

@@ -12,7 +12,7 @@ class ClientCredentialsTest {
   @Test
   void keepsItsPasswordWhileTheFileIsTruncated(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("password"), "old\n");
-    try (var credentials = new ClientCredentials(null, file, null)) {
+    try (var credentials = new ClientCredentials(null, null, file, null)) {
       assertThat(reloadPassword(credentials, file, "ne")).isEqualTo("old");
       assertThat(reloadPassword(credentials, file, "new\n")).isEqualTo("new");
     }

@@ -745,7 +745,7 @@ class ClientFaultTest extends ClientTestBase {
   private ClientConfig createConfig(long timeoutNanos) {
     return new ClientConfig(
         List.of(firstNode.address),
-        new ClientCredentials(null, null, null),
+        new ClientCredentials(null, null, null, null),
         timeoutNanos,
         1,
         0,

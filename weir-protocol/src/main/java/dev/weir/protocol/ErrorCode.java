@@ -18,6 +18,8 @@ public enum ErrorCode {
   CURSOREXPIRED,
   /** The credentials are missing, wrong, or do not permit the request. Nothing was stored. */
   NOAUTH,
+  /** The user may not run this command, or access this key. Nothing was stored. */
+  NOPERM,
   /** Bad syntax. Nothing was stored. */
   ERR
 }

@@ -2,10 +2,15 @@ package dev.weir.server;
 
 import dev.weir.core.Node;
 import dev.weir.core.context.NodeContext;
+import dev.weir.core.ring.ClusterView;
+import dev.weir.core.ring.Topology;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
+import dev.weir.server.admin.UserRoutes;
+import dev.weir.server.auth.Authenticator;
+import dev.weir.server.auth.UserDirectory;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
 import dev.weir.server.health.CatchUpProbe;
@@ -45,6 +50,7 @@ final class NodeServices {
   NodeServices(
       NodeContext context,
       CredentialStore credentials,
+      Authenticator authenticator,
       NettyEventLoop loop,
       PeerNetwork network,
       DiskFaults diskFaults,
@@ -62,12 +68,7 @@ final class NodeServices {
     respServer =
         RespServer.createForNode(
             new RespServer.Context(
-                context.self(),
-                context.settings(),
-                credentials.getAuthenticator(),
-                loop,
-                valueBudget,
-                worker),
+                context.self(), context.settings(), authenticator, loop, valueBudget, worker),
             service,
             node.getTopology(),
             readiness);
@@ -75,15 +76,17 @@ final class NodeServices {
     node.getAdmin().setCredentialSource(credentials::getStatus);
     DataRoutes.register(router, service, valueBudget);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
+    new UserRoutes(node.getOperations(), authenticator).registerRoutes(router);
+    followUsers(node.getTopology(), authenticator.getUsers());
     DashboardRoutes.registerRoutes(router);
     router
         .addRoute(
             "GET",
             "/metrics",
-            Access.OPERATOR,
-            new MetricsRoute(node, loop, network, respServer, service, credentials))
+            Access.MONITOR,
+            new MetricsRoute(node, loop, network, respServer, service, credentials, authenticator))
         .addRoute(
-            "GET", "/metrics/cluster", Access.OPERATOR, new ClusterMetricsRoute(node.getAdmin()));
+            "GET", "/metrics/cluster", Access.MONITOR, new ClusterMetricsRoute(node.getAdmin()));
     // HAProxy's default check is OPTIONS, and many monitors send HEAD.
     for (String method : List.of("GET", "HEAD", "OPTIONS")) {
       router
@@ -91,6 +94,19 @@ final class NodeServices {
           .addRoute(method, "/readyz", Access.PUBLIC, call -> checkReadiness())
           .addRoute(method, "/readyz/caught-up", Access.PUBLIC, call -> checkCaughtUp());
     }
+  }
+
+  /** The stored view has the users, so a node that restarts alone authenticates them. */
+  private static void followUsers(Topology topology, UserDirectory users) {
+    Runnable listener =
+        () -> {
+          ClusterView view = topology.getView();
+          if (view != null) {
+            users.applyTable(view.getControl().users());
+          }
+        };
+    topology.addListener(listener);
+    listener.run();
   }
 
   /** For an orchestrator that stops the next node once this one counts for all its quorums. */

@@ -7,6 +7,8 @@ import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.core.version.Bounds;
+import dev.weir.server.auth.AuditLog;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Configuration;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HandshakeScheduler;
@@ -81,11 +83,12 @@ public final class ProxyServer implements AutoCloseable {
     var valueBudget = new ValueBudget(Runtime.getRuntime().maxMemory());
     Upstream upstream = options.connector().apply(loop, valueBudget);
     resources.push(upstream);
+    var authenticator = new Authenticator(credentials::getCredentials);
+    resources.push(upstream.startUserPolling(authenticator.getUsers()));
+    resources.push(authenticator.getAuditLog().start(AuditLog.PROCESS_LOG));
 
     var self = new NodeDescriptor(new NodeId("proxy"), options.advertisedHost(), listen.port(), "");
-    var context =
-        new RespServer.Context(
-            self, settings, credentials.getAuthenticator(), loop, valueBudget, worker);
+    var context = new RespServer.Context(self, settings, authenticator, loop, valueBudget, worker);
     long timeoutMs = settings.get(TIMEOUT_MS);
     RespServer server =
         ServerProcess.callOnLoop(

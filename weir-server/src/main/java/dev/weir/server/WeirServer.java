@@ -11,6 +11,8 @@ import dev.weir.core.store.DirectoryEpoch;
 import dev.weir.core.version.KeyLimits;
 import dev.weir.protocol.HostResolver;
 import dev.weir.server.admin.ProcessRoutes;
+import dev.weir.server.auth.AuditFile;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HandshakeScheduler;
@@ -18,6 +20,7 @@ import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Tls;
 import dev.weir.server.http.HttpServer;
 import dev.weir.server.http.RequestGuard;
+import dev.weir.server.http.Router;
 import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.Listener;
@@ -44,6 +47,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -87,6 +91,8 @@ public final class WeirServer implements AutoCloseable {
     CompletableFuture<Void> preload = ClassPreloader.startLoading();
 
     directory = addResource(DataDirectory.open(options.dataDirectory, self.id().name()));
+    var authenticator = new Authenticator(credentials::getCredentials);
+    resources.push(authenticator.getAuditLog().start(new AuditFile(options.dataDirectory)));
     loop = addResource(new NettyEventLoop(self.id() + "-loop", settings));
     var diskFaults = new DiskFaults();
     FileBlobStore blobs =
@@ -122,7 +128,8 @@ public final class WeirServer implements AutoCloseable {
                   Node.createContext(
                       self, settings, loop, network, store, blobs, lineage, KeyLimits.DEFAULT);
               var started =
-                  new NodeServices(context, credentials, loop, network, diskFaults, worker);
+                  new NodeServices(
+                      context, credentials, authenticator, loop, network, diskFaults, worker);
               network.start(context.messenger(), options.seeds);
               started.node.start();
               return started;
@@ -134,7 +141,7 @@ public final class WeirServer implements AutoCloseable {
     worker.execute(() -> ClusterAdmin.warmUpCodec(report));
     ProcessRoutes.registerRoutes(
         services.router, options.dataDirectory, options::checkRestart, worker);
-    var guard = new RequestGuard(credentials.getAuthenticator(), self.host());
+    var guard = new RequestGuard(authenticator, self.host());
     var httpServer =
         new HttpServer(settings, services.router, guard, loop, serializer, services.valueBudget);
     peerListener.startAccepting(network::acceptChannel);
@@ -224,6 +231,10 @@ public final class WeirServer implements AutoCloseable {
   /** Runs {@code query} on the event loop and waits for its result. */
   public <T> T queryNode(Function<Node, T> query) {
     return callOnLoop(() -> query.apply(services.node));
+  }
+
+  List<Router.Endpoint> listEndpoints() {
+    return services.router.listEndpoints();
   }
 
   private <T> T callOnLoop(Supplier<T> task) {

@@ -8,6 +8,7 @@ import dev.weir.core.request.range.RangeQuery;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.data.RangeArguments;
+import dev.weir.server.data.ReadScope;
 import dev.weir.server.resp.SimulatedClientPort;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -64,7 +65,8 @@ class DepartedClientTest {
   @Test
   void startsNoRangeReadThatWaitedForAPermit() {
     RangeQuery query =
-        new RangeArguments("tag".getBytes(UTF_8), null, null, null, null, null, null).toQuery();
+        new RangeArguments("tag".getBytes(UTF_8), null, null, null, null, null, null)
+            .toQuery(ReadScope.ALL);
     List<String> outcomes = new ArrayList<>();
     var callback =
         new ResultCallback<RangeResult>() {

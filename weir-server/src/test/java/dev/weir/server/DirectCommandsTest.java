@@ -57,7 +57,7 @@ class DirectCommandsTest extends SharedCluster {
         new Recipients(Recipients.NO_FALLBACK, new long[] {sample[0]}));
   }
 
-  private static String encodeFrame(FrameRecord... records) {
+  static String encodeFrame(FrameRecord... records) {
     ByteBuf command = Unpooled.buffer();
     var encoder = new WriteFrameEncoder();
     encoder.startFrame(command);

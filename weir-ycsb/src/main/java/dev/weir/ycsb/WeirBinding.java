@@ -167,6 +167,7 @@ public final class WeirBinding extends DB {
       WeirClientBuilder builder =
           WeirClient.builder()
               .seeds(properties.getProperty("weir.seeds", "127.0.0.1:7400"))
+              .user(System.getenv("WEIR_USER"))
               .password(System.getenv("WEIR_PASSWORD"));
       String trustFile = System.getenv("WEIR_TRUST_FILE");
       sharedClient = (trustFile == null ? builder : builder.trustFile(Path.of(trustFile))).build();

@@ -16,6 +16,12 @@ final class ConnectionOptions {
   String hosts = "127.0.0.1:7400";
 
   @Option(
+      names = "--user",
+      defaultValue = "${env:WEIR_USER}",
+      description = "The user whose password is sent. Default: WEIR_USER.")
+  @Nullable String user;
+
+  @Option(
       names = "--password-file",
       description = "File whose first line is the password; replaces WEIR_PASSWORD.")
   @Nullable Path passwordFile;
@@ -42,6 +48,7 @@ final class ConnectionOptions {
         WeirClient.builder()
             .seeds(hosts)
             .directRequests(!coordinated)
+            .user(user)
             .passwordFile(passwordFile)
             .trustFile(trustFile)
             .maxBatchDelay(Duration.ofNanos((long) (batchDelayMs * 1e6)));

@@ -33,12 +33,13 @@ import org.jspecify.annotations.Nullable;
 public record AdminClient(
     NodeAddress address,
     Duration timeout,
+    @Nullable String user,
     @Nullable String password,
     @Nullable SSLSocketFactory tlsSockets) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   public AdminClient(NodeAddress address, Duration timeout, @Nullable String password) {
-    this(address, timeout, password, null);
+    this(address, timeout, null, password, null);
   }
 
   /** Returns a client that uses HTTPS and trusts the PEM certificates in {@code trustFile}. */
@@ -50,19 +51,20 @@ public record AdminClient(
                   .sslProvider(SslProvider.JDK)
                   .trustManager(PemFile.readCertificates(trustFile))
                   .build();
-      return new AdminClient(address, timeout, password, context.context().getSocketFactory());
+      return new AdminClient(
+          address, timeout, user, password, context.context().getSocketFactory());
     } catch (IOException | IllegalArgumentException e) {
       throw new CommandException("--trust-file: " + e.getMessage(), e);
     }
   }
 
   public AdminClient withTimeout(Duration newTimeout) {
-    return new AdminClient(address, newTimeout, password, tlsSockets);
+    return new AdminClient(address, newTimeout, user, password, tlsSockets);
   }
 
   /** Returns a client of another node, with the same credentials. */
   public AdminClient withAddress(NodeAddress newAddress) {
-    return new AdminClient(newAddress, timeout, password, tlsSockets);
+    return new AdminClient(newAddress, timeout, user, password, tlsSockets);
   }
 
   public JsonNode get(String path) {
@@ -143,7 +145,7 @@ public record AdminClient(
       connection.setConnectTimeout(Math.toIntExact(timeout.toMillis()));
       connection.setReadTimeout(Math.toIntExact(timeout.toMillis()));
       if (password != null) {
-        byte[] credentials = ("operator:" + password).getBytes(UTF_8);
+        byte[] credentials = ((user == null ? "default" : user) + ":" + password).getBytes(UTF_8);
         connection.setRequestProperty(
             "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
       }
@@ -189,6 +191,10 @@ public record AdminClient(
 
   private void checkStatus(HttpURLConnection connection) throws IOException {
     int status = connection.getResponseCode();
+    if (status == HttpURLConnection.HTTP_UNAUTHORIZED && user != null) {
+      throw new RequestRefusedException(
+          status, address + " refused the name or the password of user " + user);
+    }
     if (status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       throw new RequestRefusedException(
           status,

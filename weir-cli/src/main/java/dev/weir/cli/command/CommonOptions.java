@@ -28,10 +28,17 @@ class CommonOptions {
   @Nullable Double timeoutSeconds;
 
   @Option(
+      names = "--user",
+      defaultValue = "${env:WEIR_USER}",
+      paramLabel = "NAME",
+      description = "The user whose password is sent. Default: WEIR_USER, or a shared password.")
+  @Nullable String user;
+
+  @Option(
       names = "--password-file",
       paramLabel = "FILE",
       description =
-          "A file whose first line is the password. Default: WEIR_PASSWORD for data commands,"
+          "A file whose first line is the password. Default: WEIR_PASSWORD for users and data commands,"
               + " WEIR_OPERATOR_PASSWORD for the others.")
   @Nullable Path passwordFile;
 
@@ -44,6 +51,11 @@ class CommonOptions {
           "--timeout must be between 0.001 and 86400 seconds, got " + timeoutSeconds);
     }
     return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+  }
+
+  /** Returns null for a shared password. */
+  @Nullable String getUser() {
+    return user == null || user.isEmpty() ? null : user;
   }
 
   @Nullable String readPassword(String variableName) {

@@ -17,7 +17,14 @@ class ConnectionOptions extends CommonOptions {
   @Nullable Path trustFile;
 
   AdminClient createNodeClient(NodeAddress host, Duration timeout) {
-    var client = new AdminClient(host, timeout, readPassword(OPERATOR_PASSWORD_VARIABLE));
+    String name = getUser();
+    String password =
+        readPassword(name == null ? OPERATOR_PASSWORD_VARIABLE : CLIENT_PASSWORD_VARIABLE);
+    if (name != null && password == null) {
+      throw new IllegalArgumentException(
+          "user " + name + " needs --password-file or WEIR_PASSWORD");
+    }
+    var client = new AdminClient(host, timeout, name, password, null);
     return trustFile == null ? client : client.withTrustFile(trustFile);
   }
 }

@@ -31,6 +31,7 @@ final class HostOptions extends ConnectionOptions {
     WeirClientBuilder builder =
         WeirClient.builder()
             .seeds(host.toString())
+            .user(getUser())
             .eventLoopThreadCount(1)
             .timeout(getTimeout(DATA_TIMEOUT));
     String password = readPassword(CLIENT_PASSWORD_VARIABLE);

@@ -69,9 +69,18 @@ public final class ReplicationCommand {
     List<NodeAddress> targets;
 
     @Option(
+        names = "--target-user",
+        paramLabel = "NAME",
+        description = "An operator of the standby.")
+    @Nullable String targetUser;
+
+    @Option(
         names = "--target-password-file",
         paramLabel = "FILE",
-        description = "The standby's operator password. Default: " + TARGET_PASSWORD_VARIABLE + ".")
+        description =
+            "The standby's operator password, or that user's. Default: "
+                + TARGET_PASSWORD_VARIABLE
+                + ".")
     @Nullable Path targetPasswordFile;
 
     @Option(
@@ -115,7 +124,7 @@ public final class ReplicationCommand {
     AdminClient createTargetClient() {
       AdminClient source = createSourceClient();
       return new AdminClient(
-          targets.get(0), source.timeout(), readTargetPassword(), source.tlsSockets());
+          targets.get(0), source.timeout(), targetUser, readTargetPassword(), source.tlsSockets());
     }
 
     private @Nullable String readTargetPassword() {

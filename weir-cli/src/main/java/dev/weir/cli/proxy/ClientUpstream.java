@@ -18,6 +18,8 @@ import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.auth.UserDirectory;
+import dev.weir.server.auth.UserPoller;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.health.ClusterStatus;
 import dev.weir.server.health.Readiness;
@@ -25,6 +27,7 @@ import dev.weir.server.resp.Upstream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a proxy's commands on the Java client. Thread ownership: as for {@link Upstream}. */
 final class ClientUpstream implements Upstream {
@@ -150,12 +153,22 @@ final class ClientUpstream implements Upstream {
 
   @Override
   public void forwardQuery(
-      List<byte[]> arguments, long deadlineStartNanos, ResultCallback<Reply> callback) {
+      @Nullable String userName,
+      List<byte[]> arguments,
+      long deadlineStartNanos,
+      ResultCallback<Reply> callback) {
     reads.startRequest(
-        () -> client.forwardQuery(arguments),
+        () -> client.forwardQuery(userName, arguments),
         Reply::estimateSizeBytes,
         deadlineStartNanos,
         callback);
+  }
+
+  @Override
+  public AutoCloseable startUserPolling(UserDirectory users) {
+    return client.getUser() == null
+        ? new UserPoller(client::forwardQuery, users).start()
+        : () -> {};
   }
 
   @Override

@@ -46,10 +46,18 @@ public final class ProxyCommand implements Callable<Integer> {
   String seeds;
 
   @Option(
+      names = "--user",
+      defaultValue = "${env:WEIR_USER}",
+      paramLabel = "NAME",
+      description =
+          "Serve only this user, whose password the proxy then has. Default: WEIR_USER, or all users.")
+  @Nullable String user;
+
+  @Option(
       names = "--password-file",
       paramLabel = "FILE",
       description =
-          "The cluster's client password, which the proxy also requires of its clients. Default: WEIR_PASSWORD.")
+          "The cluster's client password, or that of --user, which the proxy also requires of its clients. Default: WEIR_PASSWORD.")
   @Nullable Path passwordFile;
 
   @Option(
@@ -100,6 +108,7 @@ public final class ProxyCommand implements Callable<Integer> {
     String file = settings.get(Configuration.CLIENT_PASSWORD_FILE);
     return WeirClient.builder()
         .seeds(seeds)
+        .user(user)
         .password(password.isEmpty() ? null : password)
         .passwordFile(file.isEmpty() ? null : Path.of(file))
         .trustFile(trustFile)

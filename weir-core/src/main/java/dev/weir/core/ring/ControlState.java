@@ -1,7 +1,9 @@
 package dev.weir.core.ring;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.user.UserTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
  * @param lossEpoch a stamp above the end of every acknowledged data loss, or 0
  * @param displacedProcesses the {@linkplain dev.weir.core.net.NodeDescriptor#toProcessId ids} of
  *     the latest members that lost their name without the data loss check, oldest first
+ * @param users {@link ViewCodec} encodes them separately, and only if they have changed
  */
 public record ControlState(
     List<Voter> voters,
@@ -24,7 +27,8 @@ public record ControlState(
     ProtocolState protocol,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lossEpoch,
     AbsenceState absence,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NodeId> displacedProcesses) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<NodeId> displacedProcesses,
+    @JsonIgnore UserTable users) {
 
   /** Every view update carries the ids. */
   private static final int MAX_DISPLACED_COUNT = 64;
@@ -39,6 +43,7 @@ public record ControlState(
             new TreeMap<>(Objects.requireNonNullElse(replacementCounts, Map.of())));
     protocol = Objects.requireNonNullElse(protocol, ProtocolState.FIRST);
     absence = Objects.requireNonNullElse(absence, AbsenceState.EMPTY);
+    users = Objects.requireNonNullElse(users, UserTable.EMPTY);
     displacedProcesses = Objects.requireNonNullElse(displacedProcesses, List.of());
     displacedProcesses =
         displacedProcesses.stream()
@@ -55,7 +60,8 @@ public record ControlState(
         ProtocolState.CURRENT,
         0,
         AbsenceState.EMPTY,
-        List.of());
+        List.of(),
+        UserTable.EMPTY);
   }
 
   public ControlState withProtocol(ProtocolState newProtocol) {
@@ -67,7 +73,21 @@ public record ControlState(
         newProtocol,
         lossEpoch,
         absence,
-        displacedProcesses);
+        displacedProcesses,
+        users);
+  }
+
+  public ControlState withUsers(UserTable newUsers) {
+    return new ControlState(
+        voters,
+        nextTransferId,
+        hangFault,
+        replacementCounts,
+        protocol,
+        lossEpoch,
+        absence,
+        displacedProcesses,
+        newUsers);
   }
 
   public int getReplacementCount(NodeId node) {

@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.HostIdentity;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.user.UserTable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * update with base epoch 0; a delta holds what changed since its base epoch.
  *
  * <p>Layout: format version, cluster id, base epoch, epoch, the member list or its changes, the
- * control state, changed placements. A placement names nodes by their index in the member list.
- * Format 2 adds each member's {@link HostIdentity} and each placement's {@link InSyncState}. Format
- * 1 is only read.
+ * control state, changed placements, and the users if they differ from those of the base. A
+ * placement names nodes by their index in the member list. Format 2 adds each member's {@link
+ * HostIdentity} and each placement's {@link InSyncState}. Format 1 is only read.
  */
 public final class ViewCodec {
   private static final int FORMAT_WITHOUT_HOSTS = 1;
@@ -58,6 +59,10 @@ public final class ViewCodec {
         .writeMembers(base == null ? null : base.getMemberList(), view.getMemberList(), output);
     CONTROL.encode(view.getControl(), output);
     createPlacementsCodec(view.getMemberList()).encode(placements, output);
+    UserTable users = view.getControl().users();
+    if (users.version() != getUsers(base).version()) {
+      UserTable.CODEC.encode(users, output);
+    }
     return ByteBufUtil.getBytes(output);
   }
 
@@ -90,9 +95,15 @@ public final class ViewCodec {
             .readMembers(deltaBase == null ? null : deltaBase.getMemberList(), input);
     ControlState control = CONTROL.decode(input);
     List<Placement> placements = createPlacementsCodec(memberList).decode(input);
+    control =
+        control.withUsers(input.isReadable() ? UserTable.CODEC.decode(input) : getUsers(deltaBase));
     return deltaBase == null
         ? new ClusterView(clusterId, epoch, memberList, control, placements)
         : deltaBase.withChanges(epoch, memberList, control, placements);
+  }
+
+  private static UserTable getUsers(@Nullable ClusterView view) {
+    return view == null ? UserTable.EMPTY : view.getControl().users();
   }
 
   private static Codec<List<Placement>> createPlacementsCodec(MemberList memberList) {

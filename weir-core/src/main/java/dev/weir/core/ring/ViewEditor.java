@@ -2,6 +2,7 @@ package dev.weir.core.ring;
 
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.user.UserTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -33,12 +34,14 @@ public final class ViewEditor {
   private ProtocolState protocol;
   private long lossEpoch;
   private AbsenceState absence;
+  private UserTable users;
 
   public ViewEditor(ClusterView base) {
     this.base = base;
     this.protocol = base.getControl().protocol();
     this.lossEpoch = base.getControl().lossEpoch();
     this.absence = base.getControl().absence();
+    this.users = base.getControl().users();
     this.replacementCounts = new TreeMap<>(base.getControl().replacementCounts());
     this.displacedProcesses = new ArrayList<>(base.getControl().displacedProcesses());
     this.memberList = base.getMemberList();
@@ -114,6 +117,14 @@ public final class ViewEditor {
 
   public void setAbsence(AbsenceState absence) {
     this.absence = absence;
+  }
+
+  public UserTable getUsers() {
+    return users;
+  }
+
+  public void setUsers(UserTable users) {
+    this.users = users;
   }
 
   public void setVoters(List<Voter> voters) {
@@ -290,7 +301,8 @@ public final class ViewEditor {
         protocol,
         lossEpoch,
         absenceState,
-        displacedProcesses);
+        displacedProcesses,
+        users);
   }
 
   /** The new holder epoch fences coordinators with an older view, and invalidates older reports. */

@@ -68,6 +68,21 @@ public final class Glob {
   }
 
   public boolean matches(byte[] input) {
+    return wordCount == 1 ? matchesWithOneWord(input) : matchesWithManyWords(input);
+  }
+
+  /** Allocates nothing, because it checks the key of each request of a user. */
+  private boolean matchesWithOneWord(byte[] input) {
+    long looping = loopingStates[0];
+    long finalBit = 1L << finalState;
+    long states = 1;
+    for (int i = 0; i < input.length && states != 0 && (states & looping & finalBit) == 0; i++) {
+      states = (states & looping) | ((states & advancingStates[Byte.toUnsignedInt(input[i])]) << 1);
+    }
+    return (states & finalBit) != 0;
+  }
+
+  private boolean matchesWithManyWords(byte[] input) {
     long[] states = new long[wordCount];
     states[0] = 1;
     int finalWordIndex = finalState / Long.SIZE;

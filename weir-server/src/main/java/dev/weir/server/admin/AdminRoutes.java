@@ -58,19 +58,20 @@ public final class AdminRoutes {
   }
 
   private void addStatusRoutes() {
-    router.addQuery("/v1/status", call -> admin.getClusterStatus());
-    router.addQuery("/v1/node", call -> completedFuture(admin.getNodeReport()));
-    router.addQuery(
+    router.addStatusQuery("/v1/status", Set.of(), call -> admin.getClusterStatus());
+    router.addStatusQuery("/v1/node", Set.of(), call -> completedFuture(admin.getNodeReport()));
+    router.addStatusQuery(
         "/v1/ring",
+        Set.of(),
         call -> completedFuture(RingReplies.describeRing(node.getTopology().getView())));
-    router.addQuery(
+    router.addStatusQuery(
         "/v1/locate",
         Set.of("key"),
         call -> completedFuture(RingReplies.locateKey(requireView(), call.requireBytes("key"))));
   }
 
   private void addRepairRoutes() {
-    router.addQuery("/v1/repair/status", call -> admin.getRepairStatus());
+    router.addStatusQuery("/v1/repair/status", Set.of(), call -> admin.getRepairStatus());
     router.addAction(
         "/v1/repair/start", Set.of("full"), call -> admin.startRepair(call.getFlag("full")));
     router.addAction("/v1/repair/acknowledge-loss", Set.of(), call -> admin.acknowledgeDataLoss());
@@ -124,8 +125,9 @@ public final class AdminRoutes {
   }
 
   private void addTransferRoutes() {
-    router.addQuery(
+    router.addStatusQuery(
         "/v1/transfers",
+        Set.of(),
         call -> operations.listTransfers().thenApply(list -> Map.of("transfers", list)));
     router.addAction(
         "/v1/transfers/{id}/abort",

@@ -30,6 +30,7 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.PartRequest;
 import dev.weir.server.backup.BackupManifest;
 import dev.weir.server.data.ChangeArguments;
+import dev.weir.server.data.ReadScope;
 import dev.weir.server.data.ScanArguments;
 import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpCall;
@@ -196,7 +197,7 @@ final class BackupRoutes {
                     null)
                 : selection,
             call.parameters().get("block"));
-    ChangeQuery query = arguments.toQuery();
+    ChangeQuery query = arguments.toQuery(ReadScope.ALL);
     if (query.startsWithScan()) {
       throw HttpError.createBadRequest("the first cursor must be NOW");
     }

@@ -17,9 +17,9 @@ record HostRoutes(Node node, Supplier<ClusterView> viewSource) {
   private static final String PATH = "/v1/hosts/{id}";
 
   void addRoutes(OperatorRouter router) {
-    router.addQuery(
+    router.addStatusQuery(
         PATH + "/nodes", Set.of("id"), call -> describeHost(call.requireParameter("id")));
-    router.addQuery(
+    router.addStatusQuery(
         PATH + "/can-stop", Set.of("id"), call -> checkStop(call.requireParameter("id")));
     router.addAction(
         PATH + "/add",

@@ -3,7 +3,9 @@ package dev.weir.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.cluster.membership.ClusterOperationException;
+import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.server.auth.AuditEvent;
 import dev.weir.server.http.Access;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
@@ -40,6 +42,12 @@ final class OperatorRouter {
     this.router = router;
   }
 
+  /** Adds a query that a monitor may use, so its reply must hold no key, value or user. */
+  void addStatusQuery(String path, Set<String> parameterNames, Handler handler) {
+    router.addRoute(
+        "GET", path, Access.MONITOR, call -> callHandler(call, parameterNames, handler));
+  }
+
   void addQuery(String path, Handler handler) {
     addQuery(path, Set.of(), handler);
   }
@@ -51,14 +59,20 @@ final class OperatorRouter {
 
   /** Adds a logged action. */
   void addAction(String path, Set<String> parameterNames, Handler handler) {
-    Handler checkedHandler =
+    addActionWithBody(
+        path,
+        parameterNames,
         call -> {
           if (call.body().length > 0) {
             throw HttpError.createBadRequest(
                 "parameters belong in the query string, not in the body");
           }
           return handler.apply(call);
-        };
+        });
+  }
+
+  /** Adds a logged action whose body, which may hold a secret, is not logged. */
+  void addActionWithBody(String path, Set<String> parameterNames, Handler handler) {
     router.addRoute(
         "POST",
         path,
@@ -66,14 +80,35 @@ final class OperatorRouter {
         call -> {
           String action = describeAction(path, call);
           LOG.info("{} requested by {}", action, call.remoteAddress());
-          return callHandler(call, parameterNames, checkedHandler)
+          call.caller().recordOperation(AuditEvent.Type.OPERATION, action, null);
+          return callHandler(
+                  call,
+                  parameterNames,
+                  argument ->
+                      handler
+                          .apply(argument)
+                          .thenApply(
+                              body -> {
+                                recordResult(
+                                    call,
+                                    action,
+                                    body instanceof OperationResult result
+                                        ? "succeeded: " + result.message()
+                                        : "succeeded");
+                                return body;
+                              }))
               .whenComplete(
-                  (reply, failure) ->
-                      LOG.info(
-                          "{} {}",
-                          action,
-                          failure == null ? "succeeded" : "failed: " + describeFailure(failure)));
+                  (reply, failure) -> {
+                    if (failure != null) {
+                      recordResult(call, action, "failed: " + describeFailure(failure));
+                    }
+                  });
         });
+  }
+
+  private static void recordResult(HttpCall call, String action, String result) {
+    LOG.info("{} {}", action, result);
+    call.caller().recordOperation(AuditEvent.Type.OPERATION_RESULT, action, result);
   }
 
   /**
@@ -95,6 +130,7 @@ final class OperatorRouter {
           if (logTimesNanos.putIfAbsent(host, nowNanos) == null) {
             LOG.info("{} requested by {}", path, call.remoteAddress());
           }
+          call.caller().recordBulkAccess(AuditEvent.Type.BACKUP, method + " " + path);
           return callRoute(call, parameterNames, route);
         });
   }

@@ -28,7 +28,6 @@ public final class CredentialStore {
 
   private final ReloadableValue<Credentials> credentials;
   private final @Nullable ReloadableValue<TlsContexts> tlsContexts;
-  private final Authenticator authenticator;
 
   /**
    * Reads the files, or throws {@link ConfigurationException}.
@@ -54,7 +53,6 @@ public final class CredentialStore {
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(String.valueOf(e.getMessage()), e);
     }
-    authenticator = new Authenticator(credentials);
   }
 
   private static @Nullable ReloadableValue<TlsContexts> loadTlsContexts(
@@ -95,8 +93,8 @@ public final class CredentialStore {
     return tlsContexts == null ? Stream.of(credentials) : Stream.of(credentials, tlsContexts);
   }
 
-  public Authenticator getAuthenticator() {
-    return authenticator;
+  public Credentials getCredentials() {
+    return credentials.get();
   }
 
   public Secret getPeerSecret() {

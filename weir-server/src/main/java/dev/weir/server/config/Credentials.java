@@ -9,12 +9,6 @@ import java.util.stream.Stream;
 /** The independent secrets of a node at one time. */
 public record Credentials(
     Secret clientPassword, Secret readOnlyPassword, Secret operatorPassword, Secret peerSecret) {
-  /** What a client may do with the data. */
-  public enum Permission {
-    NONE,
-    READ,
-    READ_WRITE
-  }
 
   public static final Credentials UNSET =
       new Credentials(new Secret(), new Secret(), new Secret(), new Secret());
@@ -35,11 +29,9 @@ public record Credentials(
     return credentials;
   }
 
-  public Permission getPermission(byte[] password) {
-    if (!clientPassword.isSet() || clientPassword.matches(password)) {
-      return Permission.READ_WRITE;
-    }
-    return readOnlyPassword.matches(password) ? Permission.READ : Permission.NONE;
+  /** Returns whether {@code password} is a value of any of the secrets. */
+  public boolean containsValue(byte[] password) {
+    return Stream.of(SecretSource.values()).anyMatch(source -> getSecret(source).matches(password));
   }
 
   /** Returns the number of accepted values by setting name. */

@@ -13,19 +13,22 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeArguments(byte[] cursor, ScanArguments selection, byte @Nullable [] block) {
   /** Throws {@link RequestException} if an argument is invalid. */
-  public ChangeQuery toQuery() {
-    ScanQuery scan = selection.toQuery();
+  public ChangeQuery toQuery(ReadScope scope) {
+    ScanQuery scan = selection.toQuery(scope);
     boolean startsWithScan = Arguments.matchesKeyword(cursor, "START");
     ChangeCursor parsed =
         startsWithScan || Arguments.matchesKeyword(cursor, "NOW")
             ? null
             : ScanArguments.parseOption(
-                "the cursor", cursor, token -> ChangeCursor.parseToken(token, scan.filter()));
+                "the cursor",
+                cursor,
+                token -> ChangeCursor.parseToken(scope.decryptCursor(token), scan.filter()));
     return new ChangeQuery(
-        scan.filter(), parsed, startsWithScan, scan.maxKeyCount(), parseBlockMs());
+        scan.filter(), parsed, startsWithScan, scan.maxKeyCount(), parseBlockMs(block));
   }
 
-  private long parseBlockMs() {
+  /** Returns 0 for a null {@code block}. */
+  public static long parseBlockMs(byte @Nullable [] block) {
     if (block == null) {
       return 0;
     }

@@ -1,8 +1,6 @@
 package dev.weir.server.data;
 
 import dev.weir.core.request.range.RangeQuery;
-import dev.weir.core.request.range.RangeResult;
-import dev.weir.core.request.range.ScanCursor;
 import dev.weir.core.store.KeyBound;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
@@ -22,20 +20,8 @@ public record RangeArguments(
     byte @Nullable [] order,
     byte @Nullable [] limit,
     byte @Nullable [] cursor) {
-  /** Returns the printable token that continues after {@code result}, or null at the end. */
-  public static @Nullable String encodeCursor(RangeResult result) {
-    ScanCursor scanCursor = result.scanCursor();
-    if (scanCursor != null) {
-      return scanCursor.encodeToken();
-    }
-    Key lastKey = result.lastKey();
-    return lastKey == null
-        ? null
-        : Base64.getUrlEncoder().withoutPadding().encodeToString(lastKey.getBytes());
-  }
-
   /** Throws {@link RequestException} if an argument is invalid. */
-  public RangeQuery toQuery() {
+  public RangeQuery toQuery(ReadScope scope) {
     Key tagKey = parseTag();
     KeyRange range = KeyRange.ofPrefix(tagKey.getOrderHash(), parsePrefix(tagKey), isDescending());
     if (from != null) {
@@ -51,8 +37,11 @@ public record RangeArguments(
     }
     return new RangeQuery(
         tagKey,
-        cursor == null ? range : range.startAfter(parseCursor(cursor, range)),
-        parseLimit(limit));
+        cursor == null
+            ? range
+            : range.startAfter(parseCursor(scope.decryptCursor(cursor), cursor, range)),
+        parseLimit(limit),
+        scope.getKeys());
   }
 
   static int parseLimit(byte @Nullable [] limit) {
@@ -109,10 +98,11 @@ public record RangeArguments(
     return true;
   }
 
-  private static Key parseCursor(byte[] token, KeyRange range) {
+  /** An error quotes {@code token}, because {@code plainToken} can hold another user's key. */
+  private static Key parseCursor(byte[] plainToken, byte[] token, KeyRange range) {
     Key lastKey;
     try {
-      lastKey = new Key(Base64.getUrlDecoder().decode(token));
+      lastKey = new Key(Base64.getUrlDecoder().decode(plainToken));
     } catch (IllegalArgumentException e) {
       throw createCursorError(token);
     }

@@ -30,7 +30,7 @@ public record ScanArguments(
   }
 
   /** Throws {@link RequestException} if an argument is invalid. */
-  public ScanQuery toQuery() {
+  public ScanQuery toQuery(ReadScope scope) {
     long first = firstSlot == null ? 0 : Arguments.parseInteger("SLOTS", firstSlot, 0);
     long last = lastSlot == null ? MAX_SLOT : Arguments.parseInteger("SLOTS", lastSlot, 0);
     if (first > last || last > MAX_SLOT) {
@@ -38,12 +38,15 @@ public record ScanArguments(
           "SLOTS needs first <= last <= " + MAX_SLOT + ", but got " + first + " and " + last);
     }
     Glob glob = match == null ? ANY_KEY : parseOption("MATCH", match, Glob::new);
-    var filter = new ScanFilter((int) first, (int) last, glob, isPersistentOnly);
+    var filter = new ScanFilter((int) first, (int) last, glob, isPersistentOnly, scope.getKeys());
     return new ScanQuery(
         filter,
         cursor == null
             ? null
-            : parseOption("CURSOR", cursor, token -> ScanCursor.parseToken(token, filter)),
+            : parseOption(
+                "CURSOR",
+                cursor,
+                token -> ScanCursor.parseToken(scope.decryptCursor(token), filter)),
         RangeArguments.parseLimit(limit));
   }
 

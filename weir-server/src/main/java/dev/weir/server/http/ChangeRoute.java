@@ -9,6 +9,7 @@ import dev.weir.core.request.feed.ChangeResult;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.server.auth.AuditEvent;
 import dev.weir.server.data.ChangeArguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.FieldSelection;
@@ -51,7 +52,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
     ChangeQuery query =
         new ChangeArguments(
                 cursor, DataRoutes.parseScanArguments(call, null), call.parameters().get("block"))
-            .toQuery();
+            .toQuery(call.getReadScope());
     // The first event gives a stream its id at once, so that a reconnection misses nothing.
     ChangeQuery firstQuery = isStream ? query.withCursor(query.cursor(), 0) : query;
     return valueBudget.runWithReservation(
@@ -85,8 +86,9 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
         new ResultCallback<ChangeResult>() {
           @Override
           public void onSuccess(ChangeResult page) {
-            HttpReply json = describePage(page, fields);
-            reply.complete(isStream ? describeEvent(query, page, json) : json);
+            String cursor = call.getReadScope().encodeCursor(page.cursor());
+            HttpReply json = describePage(page, cursor, fields);
+            reply.complete(isStream ? describeEvent(query, page, cursor, json) : json);
           }
 
           @Override
@@ -96,7 +98,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
 
           @Override
           public boolean mayBlock() {
-            return call.isInputOpen().getAsBoolean();
+            return call.isInputOpen().getAsBoolean() && call.caller().principal().isCurrent();
           }
 
           @Override
@@ -106,6 +108,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
         };
     try {
       service.admitRequest(call.receivedNanos());
+      call.caller().recordBulkAccess(AuditEvent.Type.EXPORT, "GET " + PATH);
       service.readChanges(query, call.deadlineStartNanos(), callback);
     } catch (RequestException e) {
       callback.onFailure(e.getCode(), e.getMessage());
@@ -113,22 +116,27 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
     return reply;
   }
 
-  private static HttpReply describePage(ChangeResult page, @Nullable FieldSelection fields) {
+  private static HttpReply describePage(
+      ChangeResult page, String cursor, @Nullable FieldSelection fields) {
     return HttpReply.ofValues(
         200,
         new PageBody(
-            page.cursor().encodeToken(),
-            page.cursor().isCaughtUp(),
-            DataRoutes.describeChanges(page.entries(), fields)),
+            cursor, page.cursor().isCaughtUp(), DataRoutes.describeChanges(page.entries(), fields)),
         RangeResult.estimateHeapBytes(page.entries()));
   }
 
-  private HttpReply describeEvent(ChangeQuery query, ChangeResult page, HttpReply json) {
+  private HttpReply describeEvent(
+      ChangeQuery query, ChangeResult page, String cursor, HttpReply json) {
     ChangeQuery nextQuery = query.withCursor(page.cursor(), HEARTBEAT_INTERVAL_MS);
-    return toEvent(
-        "id: " + page.cursor().encodeToken() + "\ndata: ",
-        json,
-        call -> readPage(call, nextQuery, /* isStream= */ true));
+    return toEvent("id: " + cursor + "\ndata: ", json, call -> readNextEvent(call, nextQuery));
+  }
+
+  /** {@code query} has the patterns that the user had when the stream started. */
+  private CompletableFuture<HttpReply> readNextEvent(HttpCall call, ChangeQuery query) {
+    if (!call.getReadScope().getKeys().equals(query.filter().readableKeys())) {
+      throw HttpError.of(ErrorCode.UNAVAILABLE, "the user has changed; reconnect with the last id");
+    }
+    return readPage(call, query, /* isStream= */ true);
   }
 
   /** Returns the event that ends a stream with the body of {@code error}. */

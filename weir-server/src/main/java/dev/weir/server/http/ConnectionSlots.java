@@ -90,7 +90,7 @@ final class ConnectionSlots {
       if (readers.remove(channel) && !isWrite) {
         readers.add(channel);
       }
-    } else if (access == Access.OPERATOR) {
+    } else if (access.isAdministrative()) {
       operators.addChannel(channel);
     } else if (clients.size() < maxClientCount || (isWrite && evictReader())) {
       operators.removeChannel(channel);

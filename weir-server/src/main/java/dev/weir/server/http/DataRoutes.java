@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.request.range.PageQuery;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.store.ValueBudget;
@@ -19,10 +20,12 @@ import dev.weir.core.version.Version;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.auth.AuditEvent;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RangeArguments;
+import dev.weir.server.data.ReadScope;
 import dev.weir.server.data.ScanArguments;
 import dev.weir.server.data.WriteArguments;
 import java.util.Arrays;
@@ -107,9 +110,11 @@ public final class DataRoutes {
             parameters.get("ttl"),
             parameters.get("epoch"),
             parameters.get("latest"));
+    WriteRequest request = options.toRequest(key, value);
+    call.caller().checkWrite(request);
     var reply = new CompletableFuture<HttpReply>();
     service.write(
-        options.toRequest(key, value),
+        request,
         call.receivedNanos(),
         call.deadlineStartNanos(),
         createCallback(call, reply, outcome -> HttpReply.ofJson(200, new WriteBody(outcome))));
@@ -118,6 +123,7 @@ public final class DataRoutes {
 
   private static CompletableFuture<HttpReply> read(DataService service, HttpCall call) {
     Key key = admitCall(service, call, Set.of("key", "stale"));
+    call.caller().checkRead(key.getBytes());
     var reply = new CompletableFuture<HttpReply>();
     service.read(
         key,
@@ -142,14 +148,17 @@ public final class DataRoutes {
             parameters.get("order"),
             parameters.get("limit"),
             parameters.get("cursor"));
-    return readPage(service, call, arguments.toQuery());
+    return readPage(service, call, arguments.toQuery(call.getReadScope()));
   }
 
   private static CompletableFuture<HttpReply> scanKeys(DataService service, HttpCall call) {
     call.checkParameterNames(Set.of("slots", "match", "persistent", "cursor", "limit", "fields"));
+    call.caller().recordBulkAccess(AuditEvent.Type.EXPORT, "GET /v1/scan");
     service.admitRequest(call.receivedNanos());
     return readPage(
-        service, call, parseScanArguments(call, call.parameters().get("cursor")).toQuery());
+        service,
+        call,
+        parseScanArguments(call, call.parameters().get("cursor")).toQuery(call.getReadScope()));
   }
 
   public static ScanArguments parseScanArguments(HttpCall call, byte @Nullable [] cursor) {
@@ -183,7 +192,7 @@ public final class DataRoutes {
         query,
         call.receivedNanos(),
         call.deadlineStartNanos(),
-        createCallback(call, reply, page -> describePage(page, fields)));
+        createCallback(call, reply, page -> describePage(page, call.getReadScope(), fields)));
     return reply;
   }
 
@@ -200,10 +209,11 @@ public final class DataRoutes {
         result.estimateHeapBytes());
   }
 
-  private static HttpReply describePage(RangeResult page, @Nullable FieldSelection fields) {
+  private static HttpReply describePage(
+      RangeResult page, ReadScope scope, @Nullable FieldSelection fields) {
     return HttpReply.ofValues(
         200,
-        new RangeBody(RangeArguments.encodeCursor(page), describeEntries(page.entries(), fields)),
+        new RangeBody(scope.encodeCursor(page), describeEntries(page.entries(), fields)),
         RangeResult.estimateHeapBytes(page.entries()));
   }
 

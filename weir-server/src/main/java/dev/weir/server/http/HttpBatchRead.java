@@ -9,6 +9,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.FieldSelection;
+import dev.weir.server.data.RequestException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +72,13 @@ final class HttpBatchRead {
 
   private CompletableFuture<Record> queueRead(byte[] key, boolean allowsStale) {
     var entry = new CompletableFuture<Record>();
-    waitingReads.add(() -> readKey(key, allowsStale, entry));
+    if (call.caller().principal().canRead(key)) {
+      waitingReads.add(() -> readKey(key, allowsStale, entry));
+    } else {
+      RequestException denial = call.caller().denyRead(key);
+      resultBytes += (long) key.length + denial.getMessage().length();
+      entry.complete(new FailureBody(key, denial.getCode(), denial.getMessage()));
+    }
     return entry;
   }
 

@@ -2,6 +2,8 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.server.auth.Caller;
+import dev.weir.server.data.ReadScope;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ public record HttpCall(
     HttpHeaders headers,
     byte[] body,
     String remoteAddress,
+    Caller caller,
     long receivedNanos,
     long deadlineStartNanos,
     BooleanSupplier isConnected,
@@ -38,6 +41,10 @@ public record HttpCall(
             "unknown parameter '%s'; expected %s".formatted(name, new TreeSet<>(knownNames)));
       }
     }
+  }
+
+  ReadScope getReadScope() {
+    return caller.principal().getReadScope();
   }
 
   public @Nullable String getParameter(String name) {

@@ -4,6 +4,7 @@ import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
+import dev.weir.server.auth.Caller;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.loop.StaleInputGuard;
 import io.netty.buffer.ByteBuf;
@@ -98,6 +99,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Future<?> bodyTimer;
   private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private Router.@Nullable Match match;
+  private @Nullable Caller caller;
   private @Nullable HttpRequest head;
   private @Nullable HttpError refusal;
   private long headBytes;
@@ -219,7 +221,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           isWrite
               && !(match.parameters().containsKey("writer")
                   && match.parameters().containsKey("context"));
-      resources.guard().checkAccess(match.access(), request, context.channel().remoteAddress());
+      caller =
+          resources
+              .guard()
+              .checkAccess(match.endpoint(), request, context.channel().remoteAddress());
       ConnectionSlots.Admission admission =
           resources.slots().tryClassify(context.channel(), match.access(), isWrite);
       isKeepAlive &= admission == ConnectionSlots.Admission.PERSISTENT;
@@ -296,6 +301,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     startedNanos = System.nanoTime();
     byte[] bytes = body.toByteArray();
     body = new ByteArrayOutputStream();
+    if (refusal == null && head != null && caller != null && !caller.principal().isCurrent()) {
+      try {
+        checkAccessAgain(context, head); // The user has changed while the body arrived.
+      } catch (HttpError e) {
+        refusal = e;
+      }
+    }
     if (refusal != null) {
       sendResult(context, head, refusal.toReply());
     } else if (isWrite && !StaleInputGuard.isInputCurrent(context.channel())) {
@@ -318,6 +330,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             request.headers(),
             bytes,
             String.valueOf(context.channel().remoteAddress()),
+            Objects.requireNonNull(caller),
             startedNanos,
             startedNanos - spentTimeoutNanos,
             context.channel()::isOpen,
@@ -374,11 +387,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     startedNanos = System.nanoTime();
     spentTimeoutNanos = 0;
     try {
-      resources.guard().checkAccess(Access.CLIENT, request, context.channel().remoteAddress());
+      checkAccessAgain(context, request);
       runRoute(context, nextEvent, request, new byte[0]);
     } catch (HttpError e) {
       sendEvent(context, request, e.toReply());
     }
+  }
+
+  private void checkAccessAgain(ChannelHandlerContext context, HttpRequest request) {
+    Router.Endpoint endpoint = Objects.requireNonNull(match).endpoint();
+    caller = resources.guard().checkAccess(endpoint, request, context.channel().remoteAddress());
   }
 
   private static Route skipIfDisconnected(Route route) {

@@ -35,6 +35,7 @@ public final class HttpError extends RuntimeException {
         switch (code) {
           case ERR, BADCONTEXT -> 400;
           case NOAUTH -> 401;
+          case NOPERM -> 403;
           case SUPERSEDED, SIBLINGS -> 409;
           case CURSOREXPIRED -> 410;
           case TOOLARGE -> 413;

@@ -20,7 +20,7 @@ record HttpResources(
     BodyBudget operatorBudget,
     long requestTimeoutNanos) {
   BodyBudget getBudget(Access access, String method) {
-    if (access == Access.OPERATOR) {
+    if (access.isAdministrative()) {
       return operatorBudget;
     }
     return method.equals("GET") ? readBudget : writeBudget;

@@ -2,12 +2,15 @@ package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.weir.core.user.Role;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.server.config.Authenticator;
-import dev.weir.server.config.Authenticator.Protocol;
+import dev.weir.server.auth.Authenticator;
+import dev.weir.server.auth.Authenticator.Protocol;
+import dev.weir.server.auth.Caller;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.config.Credentials;
-import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.config.Secret;
+import dev.weir.server.data.RequestException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
@@ -23,6 +26,9 @@ public final class RequestGuard {
   private static final Pattern PORT = Pattern.compile(":\\d+$");
   private static final Pattern SPACES = Pattern.compile(" +");
 
+  /** Each character stands for one byte. */
+  private record Login(@Nullable String userName, String password) {}
+
   private final Authenticator authenticator;
   private final String advertisedHost;
 
@@ -32,33 +38,60 @@ public final class RequestGuard {
   }
 
   /** Throws {@link HttpError} if the request is refused. */
-  void checkAccess(Access access, HttpRequest request, @Nullable SocketAddress remoteAddress) {
+  Caller checkAccess(
+      Router.Endpoint endpoint, HttpRequest request, @Nullable SocketAddress remoteAddress) {
+    Access access = endpoint.access();
     if (access == Access.PUBLIC) {
-      return;
+      return authenticator.createCaller(Principal.ANONYMOUS, remoteAddress);
     }
-    HttpHeaders headers = request.headers();
+    Principal principal =
+        authenticateRequest(access == Access.CLIENT, request.headers(), remoteAddress);
+    Caller caller = authenticator.createCaller(principal, remoteAddress);
+    boolean isGranted =
+        switch (access) {
+          case PUBLIC -> true;
+          case CLIENT ->
+              request.method().equals(HttpMethod.GET)
+                  ? principal.canReadAnyKey()
+                  : principal.canWriteAnyKey();
+          case MONITOR -> principal.hasRole(Role.MONITOR);
+          case OPERATOR -> principal.hasRole(Role.OPERATOR);
+        };
+    if (!isGranted) {
+      RequestException denial = caller.denyAction(endpoint.toString());
+      throw new HttpError(403, denial.getCode().name(), denial.getMessage());
+    }
+    return caller;
+  }
+
+  private Principal authenticateRequest(
+      boolean isClient, HttpHeaders headers, @Nullable SocketAddress remoteAddress) {
     String authority = headers.get(HttpHeaderNames.HOST, "localhost");
     checkOrigin(authority, headers);
     Credentials credentials = authenticator.getCredentials();
-    boolean isClient = access == Access.CLIENT;
-    Secret password = isClient ? credentials.clientPassword() : credentials.operatorPassword();
-    if (!password.isSet()) {
+    Secret sharedPassword =
+        isClient ? credentials.clientPassword() : credentials.operatorPassword();
+    if (!sharedPassword.isSet()) {
       checkHost(PORT.matcher(authority).replaceFirst(""));
-      return;
     }
-    byte[] candidate = parsePassword(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
-    if (isClient && credentials.getPermission(candidate) == Permission.READ) {
-      if (!request.method().equals(HttpMethod.GET)) {
-        throw new HttpError(403, "NOAUTH", Authenticator.READ_ONLY_MESSAGE);
-      }
-    } else if (!password.matches(candidate)) {
-      String name = isClient ? "client password" : "operator password";
-      // A browser's first request has no password.
-      if (candidate.length > 0) {
-        authenticator.recordRejection(Protocol.HTTP, remoteAddress, "wrong " + name);
-      }
-      throw new HttpError(401, "NOAUTH", "the Authorization header must carry the " + name);
+    Login login = parseLogin(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+    byte[] password = login.password().getBytes(ISO_8859_1);
+    Principal principal =
+        isClient
+            ? authenticator.findClient(login.userName(), password)
+            : authenticator.findOperator(login.userName(), password);
+    if (principal != null) {
+      return principal;
     }
+    String name = isClient ? "client password" : "operator password";
+    // A browser's first request has no password.
+    if (password.length > 0) {
+      authenticator.recordFailedLogin(Protocol.HTTP, remoteAddress, login.userName(), name);
+    }
+    throw new HttpError(
+        401,
+        "NOAUTH",
+        "the Authorization header must carry the " + name + ", or a user's name and password");
   }
 
   /** A browser attaches stored credentials to requests that another site's page makes. */
@@ -85,19 +118,21 @@ public final class RequestGuard {
     }
   }
 
-  private static byte[] parsePassword(String authorization) {
+  private static Login parseLogin(String authorization) {
     String[] words = SPACES.split(authorization, 2);
     if (words.length == 2 && words[0].equalsIgnoreCase("Bearer")) {
-      return words[1].getBytes(ISO_8859_1);
+      return new Login(null, words[1]);
     }
     if (words.length == 2 && words[0].equalsIgnoreCase("Basic")) {
       try {
         String pair = new String(Base64.getDecoder().decode(words[1]), ISO_8859_1);
-        return pair.substring(pair.indexOf(':') + 1).getBytes(ISO_8859_1);
+        int colonIndex = pair.indexOf(':');
+        return new Login(
+            colonIndex < 0 ? null : pair.substring(0, colonIndex), pair.substring(colonIndex + 1));
       } catch (IllegalArgumentException e) {
         throw HttpError.createBadRequest("the Basic credentials are not base64");
       }
     }
-    return new byte[0];
+    return new Login(null, "");
   }
 }

@@ -19,21 +19,32 @@ public final class Router {
 
   private final List<Entry> entries = new ArrayList<>();
 
+  /** A route's method and path template, and the permission that it requires. */
+  public record Endpoint(String method, String pathTemplate, Access access) {
+    @Override
+    public String toString() {
+      return method + " " + pathTemplate;
+    }
+  }
+
   private record Entry(
-      String method,
+      Endpoint endpoint,
       Pattern path,
       List<String> parameterNames,
       @Nullable String repeatedName,
-      Access access,
       int maxBodyBytes,
       Route route) {}
 
   record Match(
-      Access access,
+      Endpoint endpoint,
       int maxBodyBytes,
       Route route,
       Map<String, byte[]> parameters,
-      List<byte[]> repeatedValues) {}
+      List<byte[]> repeatedValues) {
+    Access access() {
+      return endpoint.access();
+    }
+  }
 
   /**
    * Adds a route. In {@code pathTemplate}, {@code {name}} matches one or more characters, slashes
@@ -65,8 +76,19 @@ public final class Router {
     List<String> names = parameters.results().map(result -> result.group(1)).toList();
     Pattern path =
         Pattern.compile("\\Q" + parameters.replaceAll("\\\\E(.+)\\\\Q") + "\\E", Pattern.DOTALL);
-    entries.add(new Entry(method, path, names, repeatedName, access, maxBodyBytes, route));
+    entries.add(
+        new Entry(
+            new Endpoint(method, pathTemplate, access),
+            path,
+            names,
+            repeatedName,
+            maxBodyBytes,
+            route));
     return this;
+  }
+
+  public List<Endpoint> listEndpoints() {
+    return entries.stream().map(Entry::endpoint).toList();
   }
 
   /** Throws {@link HttpError} if {@code uri} is malformed or no route matches. */
@@ -81,9 +103,9 @@ public final class Router {
         if (!matcher.matches()) {
           continue;
         }
-        if (entry.method().equals(method)) {
+        if (entry.endpoint().method().equals(method)) {
           return new Match(
-              entry.access(),
+              entry.endpoint(),
               entry.maxBodyBytes(),
               entry.route(),
               decodeParameters(entry, matcher, decoder),
@@ -91,7 +113,7 @@ public final class Router {
                   .map(value -> value.getBytes(ISO_8859_1))
                   .toList());
         }
-        allowedMethods.add(entry.method());
+        allowedMethods.add(entry.endpoint().method());
       }
     } catch (IllegalArgumentException e) {
       throw HttpError.createBadRequest("malformed URI: " + e.getMessage());

@@ -3,7 +3,8 @@ package dev.weir.server.metrics;
 import dev.weir.core.Node;
 import dev.weir.core.admin.CredentialStatus;
 import dev.weir.core.request.coordinator.RequestMetrics;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.AuditEvent;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.CredentialStore;
 import dev.weir.server.data.DataService;
 import dev.weir.server.http.HttpCall;
@@ -27,7 +28,8 @@ public record MetricsRoute(
     PeerNetwork network,
     RespServer respServer,
     DataService service,
-    CredentialStore credentials)
+    CredentialStore credentials,
+    Authenticator authenticator)
     implements Route {
 
   @Override
@@ -124,7 +126,6 @@ public record MetricsRoute(
   }
 
   private void addCredentialMetrics(MetricSet metrics) {
-    Authenticator authenticator = credentials.getAuthenticator();
     for (Authenticator.Protocol protocol : Authenticator.Protocol.values()) {
       metrics.addCounter(
           "weir_auth_failures",
@@ -132,6 +133,14 @@ public record MetricsRoute(
           authenticator.getRejectionCount(protocol),
           "protocol",
           protocol.name().toLowerCase(Locale.ROOT));
+    }
+    for (AuditEvent.Type type : AuditEvent.Type.values()) {
+      metrics.addCounter(
+          "weir_audit_events",
+          "Events of the audit log.",
+          authenticator.getAuditLog().getEventCount(type),
+          "event",
+          type.name().toLowerCase(Locale.ROOT));
     }
     Map<String, Integer> valueCounts = authenticator.getCredentials().getValueCounts();
     valueCounts.forEach(

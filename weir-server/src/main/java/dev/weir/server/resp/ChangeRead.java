@@ -5,6 +5,7 @@ import dev.weir.core.request.feed.ChangeResult;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.version.Version;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.data.DataService;
 import java.util.List;
 
@@ -14,6 +15,7 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
   private static final int EXPIRY_BYTES_PER_SIBLING = 24;
 
   private final DataService service;
+  private final Principal principal;
   private final ChangeQuery query;
   private final boolean showsExpiry;
 
@@ -22,11 +24,13 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
       DataService service,
       Session session,
       Call call,
+      Principal principal,
       ChangeQuery query,
       boolean showsExpiry,
       Projection projection) {
     super(loop, session, call, query.blockMs(), projection);
     this.service = service;
+    this.principal = principal;
     this.query = query;
     this.showsExpiry = showsExpiry;
   }
@@ -34,6 +38,12 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
   @Override
   void readPage(long deadlineStartNanos) {
     service.readChanges(query, deadlineStartNanos, this);
+  }
+
+  /** The query has the user's patterns, so the wait ends when they may have changed. */
+  @Override
+  public boolean mayBlock() {
+    return super.mayBlock() && principal.isCurrent();
   }
 
   @Override
@@ -50,7 +60,7 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
   ReplyWriter describePage(ChangeResult page) {
     List<RangeResult.Entry> entries = projectEntries(page.entries());
     return ReplyWriter.ofArray(
-        ReplyWriter.ofText(page.cursor().encodeToken()),
+        ReplyWriter.ofText(principal.getReadScope().encodeCursor(page.cursor())),
         showsExpiry
             ? ReplyWriter.ofArray(entries.stream().map(ChangeRead::describeEntry).toList())
             : RangeRead.describeEntries(entries));

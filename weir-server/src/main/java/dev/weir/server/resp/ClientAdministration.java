@@ -3,8 +3,9 @@ package dev.weir.server.resp;
 import static dev.weir.server.data.Arguments.matchesKeyword;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.weir.protocol.ErrorCode;
-import dev.weir.server.config.Credentials.Permission;
+import dev.weir.core.user.Role;
+import dev.weir.server.auth.AuditEvent;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import io.netty.util.NetUtil;
@@ -12,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ record ClientAdministration(Collection<ClientConnection> connections) {
     } else {
       checkType(CommandOptions.parseOptions(List.of("TYPE"), arguments, 2)[0]);
     }
-    List<ClientConnection> selected = connections.stream().filter(filter).toList();
+    List<ClientConnection> selected = streamVisibleConnections(session).filter(filter).toList();
     if (!session.replies.tryReserve(call, (long) selected.size() * MAX_LINE_BYTES)) {
       return ReplyQueue.REPLIES_FULL;
     }
@@ -68,8 +68,26 @@ record ClientAdministration(Collection<ClientConnection> connections) {
     text.append(" tot-net-out=").append(session.replies.getSentBytes());
     text.append(" cmd=")
         .append(session.lastCommand == null ? "NULL" : session.lastCommand.getLowerCaseName());
-    text.append(" permission=").append(session.permission.name().toLowerCase(Locale.ROOT));
+    Principal principal = session.getPrincipal();
+    text.append(" user=").append(principal.getName());
+    text.append(" permission=").append(describePermission(principal));
     text.append('\n');
+  }
+
+  private static String describePermission(Principal principal) {
+    if (principal.canWriteAnyKey()) {
+      return principal.canReadAnyKey() ? "read_write" : "write";
+    }
+    return principal.canReadAnyKey() ? "read" : "none";
+  }
+
+  /** A user other than an operator sees only its own connections. */
+  private Stream<ClientConnection> streamVisibleConnections(Session caller) {
+    Principal principal = caller.getPrincipal();
+    return principal.isUser() && !principal.hasRole(Role.OPERATOR)
+        ? connections.stream()
+            .filter(it -> it.getSession().getPrincipal().getName().equals(principal.getName()))
+        : connections.stream();
   }
 
   private static long getAgeSeconds(long sinceNanos, long nowNanos) {
@@ -107,7 +125,9 @@ record ClientAdministration(Collection<ClientConnection> connections) {
 
   private int closeConnections(Session caller, Predicate<Session> filter) {
     List<ClientConnection> selected =
-        connections.stream().filter(connection -> filter.test(connection.getSession())).toList();
+        streamVisibleConnections(caller)
+            .filter(connection -> filter.test(connection.getSession()))
+            .toList();
     for (ClientConnection connection : selected) {
       if (connection.getSession().id == caller.id) {
         caller.isClosing = true; // It receives this reply first.
@@ -116,6 +136,7 @@ record ClientAdministration(Collection<ClientConnection> connections) {
       }
     }
     if (!selected.isEmpty()) {
+      caller.caller.recordBulkAccess(AuditEvent.Type.OPERATION, "CLIENT KILL");
       LoggerFactory.getLogger(ClientAdministration.class)
           .info(
               "CLIENT KILL from {} closed {} connections", formatAddress(caller), selected.size());
@@ -124,9 +145,8 @@ record ClientAdministration(Collection<ClientConnection> connections) {
   }
 
   private static void checkPermission(Session session) {
-    if (session.permission != Permission.READ_WRITE) {
-      throw new RequestException(
-          ErrorCode.NOAUTH, "the read-only password does not permit CLIENT LIST or CLIENT KILL");
+    if (session.getPrincipal().equals(Principal.READ_ONLY)) {
+      throw session.caller.denyAction("CLIENT LIST or CLIENT KILL");
     }
   }
 

@@ -86,7 +86,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             resources.writeWindows().createWindow(),
             resources.deadlines(),
             channel.remoteAddress(),
-            dispatcher.isPasswordRequired(),
+            dispatcher.sessions().createInitialCaller(channel.remoteAddress()),
             connectedNanos);
     session.heartbeatTimeoutMs = StaleInputGuard.getMaxPauseMs(channel);
     session.pauseCheck = StaleInputGuard.createPauseCheck(channel);
@@ -388,7 +388,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       authenticationStartNanos = nowNanos;
     }
     closeIfHeartbeatsAreMissed(nowNanos);
-    dispatcher.sessions().refreshPermission(session);
+    if (!dispatcher.sessions().refreshPrincipal(session)) {
+      closeConnection();
+      return;
+    }
     if (!replies.hasPendingOutput() || replies.getSentBytes() != lastSentBytes) {
       lastSentBytes = replies.getSentBytes();
       lastOutputProgressNanos = nowNanos;

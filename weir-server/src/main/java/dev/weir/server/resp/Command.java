@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.weir.protocol.direct.WriteFrame;
+import dev.weir.server.auth.AuditEvent;
+import dev.weir.server.auth.Caller;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import java.util.Locale;
@@ -11,41 +13,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The commands, most frequent first. */
 enum Command {
-  DIRECT_WRITE(Kind.WRITE, 1, 1),
-  KV_PUT(Kind.WRITE, 2, 16),
-  DIRECT_READ(Kind.READ, 2, 2),
-  KV_GET(Kind.READ, 1, 2),
-  KV_MGET(Kind.READ, 1, Integer.MAX_VALUE),
-  KV_MGETSTALE(Kind.READ, 1, Integer.MAX_VALUE),
-  KV_DEL(Kind.WRITE, 1, 11),
-  GET(Kind.READ, 1, 1),
-  KV_RANGE(Kind.READ, 1, 15),
-  KV_SCAN(Kind.KEYLESS_READ, 0, 12),
-  KV_CHANGES(Kind.KEYLESS_READ, 1, 13),
-  KV_LOCAL(Kind.READ, 1, 1),
-  KV_LOCALSEQ(Kind.KEYLESS_READ, 1, 1024),
-  KV_REPLICAS(Kind.READ, 1, 1),
-  KV_UNORDERED(Kind.BARRIER, 0, 0),
-  SET(Kind.WRITE, 1, Integer.MAX_VALUE),
-  DEL(Kind.WRITE, 1, Integer.MAX_VALUE),
-  DIRECT_CLOCK(Kind.OTHER, 1, 1),
-  DIRECT_DICTIONARY(Kind.OTHER, 1, 1),
-  PING(Kind.OTHER, 0, 1),
-  ECHO(Kind.OTHER, 1, 1),
-  AUTH(Kind.BARRIER, 1, 2),
-  HELLO(Kind.BARRIER, 0, 6),
-  QUIT(Kind.BARRIER, 0, 0),
-  INFO(Kind.OTHER, 0, 32),
-  COMMAND(Kind.OTHER, 0, Integer.MAX_VALUE),
-  CLIENT(Kind.OTHER, 1, Integer.MAX_VALUE),
-  KV_HOTKEYS(Kind.OTHER, 0, 0),
-  CLUSTER(Kind.OTHER, 1, 2),
-  SELECT(Kind.OTHER, 1, 1),
-  READONLY(Kind.OTHER, 0, 1),
-  READWRITE(Kind.OTHER, 0, 0),
-  MULTI(Kind.OTHER, 0, 0),
-  EXEC(Kind.OTHER, 0, 0),
-  DISCARD(Kind.OTHER, 0, 0);
+  DIRECT_WRITE(Kind.WRITE, Permission.WRITE_SOME_KEYS, 1, 1),
+  KV_PUT(Kind.WRITE, Permission.WRITE_KEY, 2, 16),
+  DIRECT_READ(Kind.READ, Permission.READ_KEY, 2, 2),
+  KV_GET(Kind.READ, Permission.READ_KEY, 1, 2),
+  KV_MGET(Kind.READ, Permission.READ_SOME_KEYS, 1, Integer.MAX_VALUE),
+  KV_MGETSTALE(Kind.READ, Permission.READ_SOME_KEYS, 1, Integer.MAX_VALUE),
+  KV_DEL(Kind.WRITE, Permission.WRITE_KEY, 1, 11),
+  GET(Kind.READ, Permission.READ_KEY, 1, 1),
+  KV_RANGE(Kind.READ, Permission.READ_SOME_KEYS, 1, 15),
+  KV_SCAN(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 0, 12),
+  KV_CHANGES(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 1, 13),
+  KV_AS(Kind.KEYLESS_READ, Permission.PROXY, 2, 32),
+  KV_LOCAL(Kind.READ, Permission.READ_KEY, 1, 1),
+  KV_LOCALSEQ(Kind.KEYLESS_READ, Permission.READ_ALL_ARGUMENTS, 1, 1024),
+  KV_REPLICAS(Kind.READ, Permission.AUTHENTICATED, 1, 1),
+  KV_UNORDERED(Kind.BARRIER, Permission.AUTHENTICATED, 0, 0),
+  SET(Kind.WRITE, Permission.WRITE_KEY, 1, Integer.MAX_VALUE),
+  DEL(Kind.WRITE, Permission.WRITE_KEY, 1, Integer.MAX_VALUE),
+  DIRECT_CLOCK(Kind.OTHER, Permission.AUTHENTICATED, 1, 1),
+  DIRECT_DICTIONARY(Kind.OTHER, Permission.WRITE_SOME_KEYS, 1, 1),
+  PING(Kind.OTHER, Permission.AUTHENTICATED, 0, 1),
+  ECHO(Kind.OTHER, Permission.AUTHENTICATED, 1, 1),
+  AUTH(Kind.BARRIER, Permission.PUBLIC, 1, 2),
+  HELLO(Kind.BARRIER, Permission.PUBLIC, 0, 6),
+  QUIT(Kind.BARRIER, Permission.PUBLIC, 0, 0),
+  INFO(Kind.OTHER, Permission.AUTHENTICATED, 0, 32),
+  COMMAND(Kind.OTHER, Permission.AUTHENTICATED, 0, Integer.MAX_VALUE),
+  CLIENT(Kind.OTHER, Permission.AUTHENTICATED, 1, Integer.MAX_VALUE),
+  KV_HOTKEYS(Kind.OTHER, Permission.READ_SOME_KEYS, 0, 0),
+  KV_USERS(Kind.OTHER, Permission.PROXY, 1, 1),
+  CLUSTER(Kind.OTHER, Permission.AUTHENTICATED, 1, 2),
+  SELECT(Kind.OTHER, Permission.AUTHENTICATED, 1, 1),
+  READONLY(Kind.OTHER, Permission.AUTHENTICATED, 0, 1),
+  READWRITE(Kind.OTHER, Permission.AUTHENTICATED, 0, 0),
+  MULTI(Kind.OTHER, Permission.AUTHENTICATED, 0, 0),
+  EXEC(Kind.OTHER, Permission.AUTHENTICATED, 0, 0),
+  DISCARD(Kind.OTHER, Permission.AUTHENTICATED, 0, 0);
 
   enum Kind {
     WRITE,
@@ -63,11 +67,13 @@ enum Command {
 
   private final String wireName = name().replace('_', '.');
   private final Kind kind;
+  private final Permission permission;
   private final int minArgumentCount;
   private final int maxArgumentCount;
 
-  Command(Kind kind, int minArgumentCount, int maxArgumentCount) {
+  Command(Kind kind, Permission permission, int minArgumentCount, int maxArgumentCount) {
     this.kind = kind;
+    this.permission = permission;
     this.minArgumentCount = minArgumentCount;
     this.maxArgumentCount = maxArgumentCount;
   }
@@ -132,7 +138,20 @@ enum Command {
   }
 
   boolean isAllowedBeforeAuthentication() {
-    return this == AUTH || this == HELLO || this == QUIT;
+    return permission == Permission.PUBLIC;
+  }
+
+  /** Throws {@link RequestException} unless the authenticated {@code caller} may run it. */
+  void checkPermission(Caller caller, byte[][] arguments) {
+    permission.checkCaller(caller, wireName, arguments);
+    if (this == KV_SCAN || this == KV_CHANGES) {
+      caller.recordBulkAccess(AuditEvent.Type.EXPORT, wireName);
+    }
+  }
+
+  /** Returns whether its reply depends on the caller's read patterns, and not on its arguments. */
+  boolean isPageRead() {
+    return this == KV_RANGE || this == KV_SCAN || this == KV_CHANGES;
   }
 
   boolean endsTransaction() {

@@ -6,8 +6,6 @@ import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameDecoder;
-import dev.weir.server.config.Authenticator;
-import dev.weir.server.config.Credentials.Permission;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
@@ -37,10 +35,6 @@ record CommandDispatcher(
   /** What a decoded record of a {@code DIRECT.WRITE} can hold beyond its bytes in the frame. */
   private static final int RECORD_BYTES =
       KEY_OPERATION_BYTES + WriteFrameDecoder.MAX_EXPANSION_BYTES;
-
-  boolean isPasswordRequired() {
-    return sessions.isPasswordRequired();
-  }
 
   /** {@code command} is null if {@code arguments[0]} names none. */
   void dispatchCommand(
@@ -104,7 +98,7 @@ record CommandDispatcher(
       requestBytes += WriteFrame.getRecordCount(arguments[1]) * RECORD_BYTES;
       requestBytes += WriteFrame.getTotalPlainBytes(arguments[1]);
     }
-    if (command == Command.KV_SCAN || command == Command.KV_CHANGES) {
+    if (command == Command.KV_SCAN || command == Command.KV_CHANGES || command == Command.KV_AS) {
       requestBytes += ScanOptions.estimateQueryBytes(command, arguments);
     }
     if (command != null && command.acceptsFields()) {
@@ -132,10 +126,7 @@ record CommandDispatcher(
     if (session.isInTransaction && command != Command.MULTI) {
       throw new RequestException(TRANSACTION_MESSAGE);
     }
-    if ((command.isWrite() || command == Command.DIRECT_DICTIONARY)
-        && session.permission != Permission.READ_WRITE) {
-      throw new RequestException(ErrorCode.NOAUTH, Authenticator.READ_ONLY_MESSAGE);
-    }
+    command.checkPermission(session.caller, arguments);
     // Any node serves KV.SCAN, which may have no argument.
     byte[] routingKey = arguments[Math.min(1, arguments.length - 1)];
     ReplyWriter redirect = command.accessesData() ? cluster.findRedirect(routingKey) : null;
@@ -153,6 +144,8 @@ record CommandDispatcher(
           KV_RANGE,
           KV_SCAN,
           KV_CHANGES,
+          KV_AS,
+          KV_USERS,
           KV_REPLICAS,
           KV_HOTKEYS ->
           endpoint.startCommand(session, call, command, arguments);
@@ -168,7 +161,9 @@ record CommandDispatcher(
               "DEL would drop concurrent writes; use KV.DEL key [WRITER id SEQ n] [CONTEXT token]");
       case PING -> cluster.answerPing(arguments);
       case ECHO -> ReplyWriter.ofBytes(arguments[1]);
-      case AUTH -> sessions.authenticate(session, arguments[arguments.length - 1]);
+      case AUTH ->
+          sessions.authenticate(
+              session, arguments.length > 2 ? arguments[1] : null, arguments[arguments.length - 1]);
       case HELLO -> sessions.runHello(session, arguments);
       case CLIENT -> sessions.runClient(session, call, arguments);
       case READONLY, READWRITE -> SessionCommands.setReadMode(session, arguments);

@@ -1,6 +1,5 @@
 package dev.weir.server.resp;
 
-import dev.weir.server.config.Credentials.Permission;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -44,7 +43,7 @@ final class ConnectionLimit {
   boolean tryAdmit(ClientConnection connection) {
     if (admitted.size() >= maxCount) {
       ClientConnection evicted = findUnauthenticated();
-      if (evicted == null && connection.getSession().permission == Permission.READ_WRITE) {
+      if (evicted == null && connection.getSession().getPrincipal().canWriteAnyKey()) {
         evicted = findReader();
       }
       if (evicted == null) {
@@ -92,7 +91,7 @@ final class ConnectionLimit {
 
   private static boolean isEvictable(ClientConnection connection, long nowNanos) {
     Session session = connection.getSession();
-    return session.permission == Permission.READ
+    return (session.isAuthenticated() && !session.getPrincipal().canWriteAnyKey())
         || (!session.hasWritten()
             && connection.isIdle()
             && nowNanos - session.lastInputNanos >= MIN_IDLE_NANOS);

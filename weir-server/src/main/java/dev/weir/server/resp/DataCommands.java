@@ -14,6 +14,7 @@ import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.auth.Caller;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataBackend;
 import dev.weir.server.data.FieldSelection;
@@ -91,7 +92,9 @@ final class DataCommands {
             && (session.replies.isUnordered() || session.isStalled(loop.getNanos())))) {
       return QUEUE_FULL;
     }
-    var write = new Write(session, call, parseWrite(arguments, value));
+    WriteRequest request = parseWrite(arguments, value);
+    session.caller.checkWrite(request);
+    var write = new Write(session, call, request);
     if (write.latestKeyLock != null) {
       session.sequencer.submitLock(write.latestKeyLock);
     }
@@ -332,6 +335,7 @@ final class DataCommands {
     private final Command command;
     private final Key key;
     private final boolean allowsStale;
+    private final Caller caller;
     final Consumer<ReplyWriter> receiver;
     long startedNanos;
 
@@ -348,6 +352,7 @@ final class DataCommands {
       this.command = command;
       this.key = key;
       this.allowsStale = allowsStale;
+      caller = session.caller;
       this.receiver = receiver;
     }
 
@@ -356,6 +361,9 @@ final class DataCommands {
       startedNanos = loop.getNanos();
       if (!session.replies.isOpen()) {
         onFailure(ErrorCode.ERR, ABANDONED_MESSAGE);
+      } else if (!caller.principal().canRead(key.getBytes())) {
+        RequestException denial = caller.denyRead(key.getBytes());
+        onFailure(denial.getCode(), denial.getMessage());
       } else if (command == Command.KV_LOCAL) {
         backend.readLocal(key, this);
       } else {

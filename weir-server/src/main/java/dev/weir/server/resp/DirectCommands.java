@@ -71,7 +71,13 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
     if (!data.admitWrite(session, call)) {
       return DataCommands.QUEUE_FULL;
     }
-    FrameRecord[] records = decodeFrame(session, frame);
+    var permitted = PermittedRecords.selectRecords(session.caller, decodeFrame(session, frame));
+    FrameRecord[] records = permitted.getRecords();
+    if (records.length == 0) {
+      var reply = new WriteFrameReply();
+      permitted.addDenialsBefore(0, reply);
+      return ReplyWriter.ofBytes(reply.toByteArray());
+    }
     var batch = new DirectWriteBatch(records.length);
     for (FrameRecord record : records) {
       var key = new Key(record.key());
@@ -98,7 +104,7 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
             receivedNanos,
             () -> {
               session.replies.releaseRequestBytes(call);
-              session.replies.finishCall(call, describeResults(batch));
+              session.replies.finishCall(call, describeResults(batch, permitted));
             });
     return null;
   }
@@ -114,13 +120,14 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
     return null;
   }
 
-  private static ReplyWriter describeResults(DirectWriteBatch batch) {
+  private static ReplyWriter describeResults(DirectWriteBatch batch, PermittedRecords permitted) {
     ErrorCode firstCode = batch.getErrorCode(0);
-    if (firstCode != null && hasOneError(batch)) {
+    if (firstCode != null && !permitted.hasDenials() && hasOneError(batch)) {
       return ReplyWriter.ofError(firstCode, batch.getErrorMessage(0));
     }
     var reply = new WriteFrameReply();
     for (int index = 0; index < batch.getCount(); index++) {
+      permitted.addDenialsBefore(index, reply);
       ErrorCode code = batch.getErrorCode(index);
       if (code == null) {
         reply.addAck(batch.getAck(index));
@@ -128,6 +135,7 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
         reply.addError(code + " " + batch.getErrorMessage(index));
       }
     }
+    permitted.addDenialsBefore(batch.getCount(), reply);
     return ReplyWriter.ofBytes(reply.toByteArray());
   }
 

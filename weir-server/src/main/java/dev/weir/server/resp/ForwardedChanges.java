@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedChanges extends ChangePoller<Reply> {
   private final EventLoop loop;
   private final Upstream upstream;
+  private final @Nullable String userName;
   private final List<byte[]> arguments;
   private final ResultCallback<?> callback;
 
@@ -29,12 +30,14 @@ final class ForwardedChanges extends ChangePoller<Reply> {
   ForwardedChanges(
       EventLoop loop,
       Upstream upstream,
+      @Nullable String userName,
       List<byte[]> arguments,
       long blockMs,
       ResultCallback<?> callback) {
     super(blockMs, loop::getNanos, loop::delayMillis);
     this.loop = loop;
     this.upstream = upstream;
+    this.userName = userName;
     this.arguments = arguments;
     this.callback = callback;
   }
@@ -47,7 +50,7 @@ final class ForwardedChanges extends ChangePoller<Reply> {
     List<byte[]> next = new ArrayList<>(arguments);
     next.set(1, getCursor(previous));
     var result = new FutureCallback<Reply>();
-    upstream.forwardQuery(next, loop.getNanos(), result);
+    upstream.forwardQuery(userName, next, loop.getNanos(), result);
     return result.future;
   }
 

@@ -5,10 +5,12 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A read that a proxy passes to a node unparsed. Thread ownership: the event loop only. */
 final class ForwardedRead extends RespPageRead<Reply> {
   private final Upstream upstream;
+  private final @Nullable String userName;
   private final List<byte[]> arguments;
 
   ForwardedRead(
@@ -16,19 +18,21 @@ final class ForwardedRead extends RespPageRead<Reply> {
       Upstream upstream,
       Session session,
       Call call,
+      @Nullable String userName,
       List<byte[]> arguments,
       long blockMs) {
     super(loop, session, call, blockMs);
     this.upstream = upstream;
+    this.userName = userName;
     this.arguments = arguments;
   }
 
   @Override
   void readPage(long deadlineStartNanos) {
     if (blockMs == 0) {
-      upstream.forwardQuery(arguments, deadlineStartNanos, this);
+      upstream.forwardQuery(userName, arguments, deadlineStartNanos, this);
     } else {
-      var changes = new ForwardedChanges(loop, upstream, arguments, blockMs, this);
+      var changes = new ForwardedChanges(loop, upstream, userName, arguments, blockMs, this);
       FutureCallback.forwardResult(loop, changes::awaitPage, this);
     }
   }

@@ -1,6 +1,7 @@
 package dev.weir.server.resp;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
 import java.util.List;
@@ -13,19 +14,31 @@ record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
   public @Nullable ReplyWriter startCommand(
       Session session, Call call, Command command, byte[][] arguments) {
     return switch (command) {
-      case DIRECT_WRITE, DIRECT_READ, DIRECT_CLOCK, DIRECT_DICTIONARY, KV_HOTKEYS ->
+      case DIRECT_WRITE,
+          DIRECT_READ,
+          DIRECT_CLOCK,
+          DIRECT_DICTIONARY,
+          KV_HOTKEYS,
+          KV_AS,
+          KV_USERS ->
           throw new RequestException(
               "a proxy stores no copy; send "
                   + Arguments.quoteArgument(arguments[0])
                   + " to a node");
       default -> {
-        long blockMs =
-            command == Command.KV_CHANGES ? ScanOptions.parseChangeQuery(arguments).blockMs() : 0;
+        long blockMs = command == Command.KV_CHANGES ? ScanOptions.parseBlockMs(arguments) : 0;
         List<byte[]> forwarded =
             blockMs == 0 ? List.of(arguments) : ScanOptions.removeBlockOption(arguments);
         yield data.startPageRead(
-            new ForwardedRead(loop, upstream, session, call, forwarded, blockMs));
+            new ForwardedRead(
+                loop, upstream, session, call, getUserName(session, command), forwarded, blockMs));
       }
     };
+  }
+
+  /** A node selects the keys of a page, so it must know the user. */
+  private static @Nullable String getUserName(Session session, Command command) {
+    Principal principal = session.getPrincipal();
+    return command.isPageRead() && principal.isUser() ? principal.getName() : null;
   }
 }

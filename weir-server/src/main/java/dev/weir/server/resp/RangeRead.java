@@ -6,6 +6,7 @@ import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.RangeArguments;
+import dev.weir.server.data.ReadScope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class RangeRead extends EntryPageRead<RangeResult> {
       List.of("PREFIX", "FROM", "TO", "ORDER", "LIMIT", "CURSOR", "FIELDS");
 
   private final DataService service;
+  private final ReadScope scope;
   private final PageQuery query;
 
   RangeRead(
@@ -22,18 +24,20 @@ final class RangeRead extends EntryPageRead<RangeResult> {
       DataService service,
       Session session,
       Call call,
+      ReadScope scope,
       PageQuery query,
       Projection projection) {
     super(loop, session, call, /* blockMs= */ 0, projection);
     this.service = service;
+    this.scope = scope;
     this.query = query;
   }
 
-  static RangeQuery parseQuery(byte[][] arguments) {
+  static RangeQuery parseQuery(byte[][] arguments, ReadScope scope) {
     byte[][] values = CommandOptions.parseOptions(OPTIONS, arguments, 2);
     return new RangeArguments(
             arguments[1], values[0], values[1], values[2], values[3], values[4], values[5])
-        .toQuery();
+        .toQuery(scope);
   }
 
   static byte @Nullable [] findFieldList(byte[][] arguments) {
@@ -52,7 +56,7 @@ final class RangeRead extends EntryPageRead<RangeResult> {
 
   @Override
   ReplyWriter describePage(RangeResult page) {
-    String cursor = RangeArguments.encodeCursor(page);
+    String cursor = scope.encodeCursor(page);
     return ReplyWriter.ofArray(
         cursor == null ? ReplyWriter.NULL : ReplyWriter.ofText(cursor),
         describeEntries(projectEntries(page.entries())));

@@ -8,7 +8,7 @@ import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespVersion;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataBackend;
 import dev.weir.server.data.DataService;
@@ -87,7 +87,11 @@ public final class RespServer {
     return new RespServer(
         context,
         service,
-        new Commands(data, new NodeCommands(context.loop(), service, data, cluster), cluster),
+        new Commands(
+            data,
+            new NodeCommands(
+                context.loop(), service, data, cluster, context.authenticator().getUsers()),
+            cluster),
         DirectMemoryLimits.of(settings),
         settings.get(Coordinator.MAX_WRITE_BYTES),
         settings.get(Coordinator.TIMEOUT_MS));

@@ -5,6 +5,7 @@ import dev.weir.core.request.range.ScanQuery;
 import dev.weir.core.store.Glob;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.ChangeArguments;
+import dev.weir.server.data.ReadScope;
 import dev.weir.server.data.ScanArguments;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,22 +29,29 @@ final class ScanOptions {
         CommandOptions.locateOptions(names, ScanOptions::getValueCount, arguments, firstIndex);
   }
 
-  static ScanQuery parseQuery(byte[][] arguments) {
-    return new ScanOptions(SCAN_NAMES, arguments, 1).getScanArguments().toQuery();
+  static ScanQuery parseQuery(byte[][] arguments, ReadScope scope) {
+    return new ScanOptions(SCAN_NAMES, arguments, 1).getScanArguments().toQuery(scope);
   }
 
-  static ChangeQuery parseChangeQuery(byte[][] arguments) {
+  static ChangeQuery parseChangeQuery(byte[][] arguments, ReadScope scope) {
     var options = new ScanOptions(CHANGE_NAMES, arguments, 2);
     return new ChangeArguments(
             arguments[1], options.getScanArguments(), options.getArgument("BLOCK", 1))
-        .toQuery();
+        .toQuery(scope);
+  }
+
+  /** Returns 0 for a {@code KV.CHANGES} without {@code BLOCK}. */
+  static long parseBlockMs(byte[][] arguments) {
+    return ChangeArguments.parseBlockMs(
+        new ScanOptions(CHANGE_NAMES, arguments, 2).getArgument("BLOCK", 1));
   }
 
   /** Returns the heap that the parsed query adds to {@code arguments}, which may be invalid. */
   static int estimateQueryBytes(Command command, byte[][] arguments) {
+    int cursorIndex = command == Command.KV_AS ? 3 : 1;
     int queryBytes =
-        command == Command.KV_CHANGES && arguments.length > 1
-            ? ScanArguments.estimateCursorBytes(arguments[1])
+        command != Command.KV_SCAN && arguments.length > cursorIndex
+            ? ScanArguments.estimateCursorBytes(arguments[cursorIndex])
             : 0;
     for (int index = 1; index + 1 < arguments.length; index++) {
       if (Arguments.matchesKeyword(arguments[index], "MATCH")) {

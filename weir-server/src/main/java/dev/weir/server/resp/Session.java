@@ -4,7 +4,8 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
 import dev.weir.protocol.direct.ValueDecompressor;
-import dev.weir.server.config.Credentials.Permission;
+import dev.weir.server.auth.Caller;
+import dev.weir.server.auth.Principal;
 import java.net.SocketAddress;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,10 @@ final class Session {
   byte[] name = new byte[0];
   final @Nullable SocketAddress remoteAddress;
 
-  /** The last accepted password, from which {@link #permission} is derived again at each tick. */
+  /** The last accepted password, from which {@link #caller} is derived again at each tick. */
   byte[] password = new byte[0];
 
-  Permission permission;
+  Caller caller;
   int failedAuthenticationCount;
 
   /** A library reports the failure of {@code EXEC} for every command since {@code MULTI}. */
@@ -91,7 +92,7 @@ final class Session {
       WriteWindows.Window writeWindow,
       DeadlinePolicy deadlines,
       @Nullable SocketAddress remoteAddress,
-      boolean isPasswordRequired,
+      Caller caller,
       long connectedNanos) {
     this.id = id;
     this.connectedNanos = connectedNanos;
@@ -102,11 +103,15 @@ final class Session {
     this.deadlines = deadlines;
     progress = new Progress(connectedNanos);
     this.remoteAddress = remoteAddress;
-    permission = isPasswordRequired ? Permission.NONE : Permission.READ_WRITE;
+    this.caller = caller;
   }
 
   boolean isAuthenticated() {
-    return permission != Permission.NONE;
+    return getPrincipal().isAuthenticated();
+  }
+
+  Principal getPrincipal() {
+    return caller.principal();
   }
 
   ValueDecompressor.@Nullable Dictionary getDictionary() {

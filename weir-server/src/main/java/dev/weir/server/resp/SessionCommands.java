@@ -2,6 +2,7 @@ package dev.weir.server.resp;
 
 import static dev.weir.server.data.Arguments.matchesKeyword;
 import static dev.weir.server.data.Arguments.quoteArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Heartbeats;
@@ -9,12 +10,16 @@ import dev.weir.protocol.RespVersion;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.RoutingNotice;
-import dev.weir.server.config.Authenticator;
-import dev.weir.server.config.Authenticator.Protocol;
-import dev.weir.server.config.Credentials.Permission;
+import dev.weir.server.auth.AuditEvent;
+import dev.weir.server.auth.Authenticator;
+import dev.weir.server.auth.Authenticator.Protocol;
+import dev.weir.server.auth.Caller;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.resp.ReplyWriter.Field;
+import java.net.SocketAddress;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The commands with which a client library sets up a connection. */
 record SessionCommands(Authenticator authenticator, ClientAdministration clients) {
@@ -24,36 +29,64 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
   private static final int MAX_FAILED_AUTHENTICATION_COUNT = 3;
   private static final int MAX_NAME_BYTES = 1024;
 
-  boolean isPasswordRequired() {
+  private boolean isPasswordRequired() {
     return authenticator.getCredentials().clientPassword().isSet();
   }
 
-  /** Gives the session the permission that its last accepted password has now. */
-  void refreshPermission(Session session) {
-    if (session.password.length == 0) {
-      return;
-    }
-    boolean wasAuthenticated = session.isAuthenticated();
-    session.permission = authenticator.getCredentials().getPermission(session.password);
-    if (wasAuthenticated && !session.isAuthenticated()) {
-      authenticator.recordRejection(
-          Protocol.RESP, session.remoteAddress, "an open connection's password was removed");
-    }
+  Caller createInitialCaller(@Nullable SocketAddress remoteAddress) {
+    return authenticator.createCaller(
+        isPasswordRequired() ? Principal.ANONYMOUS : Principal.CLIENT, remoteAddress);
   }
 
-  /** The password alone selects the permission, so callers ignore the user name. */
-  ReplyWriter authenticate(Session session, byte[] candidate) {
-    if (!isPasswordRequired()) {
-      throw new RequestException("a password was sent, but this node has no client password");
+  /**
+   * Gives the session the permissions that its last accepted password has now.
+   *
+   * @return false if its user or that user's password was removed, so that it must close
+   */
+  boolean refreshPrincipal(Session session) {
+    Principal previous = session.getPrincipal();
+    if (session.password.length == 0 || (previous.isUser() && previous.isCurrent())) {
+      return true;
     }
-    Permission permission = authenticator.getCredentials().getPermission(candidate);
-    if (permission == Permission.NONE) {
-      authenticator.recordRejection(Protocol.RESP, session.remoteAddress, "wrong client password");
+    Principal principal =
+        authenticator.findClient(previous.isUser() ? previous.getName() : null, session.password);
+    if (principal == null || principal.isUser() != previous.isUser()) {
+      principal = Principal.ANONYMOUS;
+      if (previous.isAuthenticated()) {
+        authenticator.recordRejection(
+            AuditEvent.Type.REVOKED,
+            Protocol.RESP,
+            session.caller,
+            "an open connection's password was removed");
+      }
+    }
+    if (!principal.equals(previous)) {
+      session.caller = session.caller.withPrincipal(principal);
+    }
+    return principal.isAuthenticated() || !previous.isUser();
+  }
+
+  /** {@code name} is null for an {@code AUTH} with only a password. */
+  ReplyWriter authenticate(Session session, byte @Nullable [] name, byte[] password) {
+    String userName = name == null ? null : new String(name, ISO_8859_1);
+    Principal principal = authenticator.findClient(userName, password);
+    if (principal == null) {
+      authenticator.recordFailedLogin(
+          Protocol.RESP, session.remoteAddress, userName, "client password");
       session.isClosing |= ++session.failedAuthenticationCount >= MAX_FAILED_AUTHENTICATION_COUNT;
-      throw new RequestException(ErrorCode.NOAUTH, "invalid password");
+      throw new RequestException(
+          ErrorCode.NOAUTH, name == null ? "invalid password" : "invalid password or user name");
     }
-    session.password = candidate;
-    session.permission = permission;
+    if (!principal.isUser() && !isPasswordRequired()) {
+      throw new RequestException(
+          "a password was sent, but this node has no client password"
+              + (name == null ? "" : " and no such user"));
+    }
+    if (!principal.getName().equals(session.getPrincipal().getName())) {
+      session.replaceDictionary(null); // It holds samples of the previous user's values.
+    }
+    session.password = password;
+    session.caller = session.caller.withPrincipal(principal);
     session.failedAuthenticationCount = 0;
     return ReplyWriter.OK;
   }
@@ -70,7 +103,7 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
     byte[] name = session.name;
     for (int index = 2; index < arguments.length; ) {
       if (matchesKeyword(arguments[index], "AUTH") && index + 2 < arguments.length) {
-        authenticate(session, arguments[index + 2]);
+        authenticate(session, arguments[index + 1], arguments[index + 2]);
         index += 3;
       } else if (matchesKeyword(arguments[index], "SETNAME") && index + 1 < arguments.length) {
         name = arguments[index + 1];

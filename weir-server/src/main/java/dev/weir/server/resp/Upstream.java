@@ -2,16 +2,27 @@ package dev.weir.server.resp;
 
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.protocol.Reply;
+import dev.weir.server.auth.UserDirectory;
 import dev.weir.server.data.DataBackend;
 import dev.weir.server.health.ClusterStatus;
 import dev.weir.server.health.Readiness;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster behind a proxy. Thread ownership: the event loop, except for {@link #close}. */
 public interface Upstream extends DataBackend, AutoCloseable {
-  /** Runs a command that changes no data on a node. {@code arguments} starts with its name. */
+  /**
+   * Runs a command that changes no data on a node. {@code arguments} starts with its name. The node
+   * applies the patterns of {@code userName}, unless that is null.
+   */
   void forwardQuery(
-      List<byte[]> arguments, long deadlineStartNanos, ResultCallback<Reply> callback);
+      @Nullable String userName,
+      List<byte[]> arguments,
+      long deadlineStartNanos,
+      ResultCallback<Reply> callback);
+
+  /** Blocks once, and then keeps {@code users} current until the result is closed. */
+  AutoCloseable startUserPolling(UserDirectory users);
 
   Readiness getReadiness();
 

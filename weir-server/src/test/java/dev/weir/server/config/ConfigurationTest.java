@@ -29,7 +29,6 @@ class ConfigurationTest {
 
   private Credentials loadText(String text, Map<String, String> environment) throws IOException {
     return new CredentialStore(loadSettings(text), environment, "localhost", unused -> {})
-        .getAuthenticator()
         .getCredentials();
   }
 

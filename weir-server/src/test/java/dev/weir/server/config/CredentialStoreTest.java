@@ -211,12 +211,12 @@ class CredentialStoreTest {
     writeFile("auth.password_file", "old\n");
     writeFile("auth.read_only_password_file", "reader\n");
     CredentialStore store = createStore("127.0.0.1");
-    Credentials previous = store.getAuthenticator().getCredentials();
+    Credentials previous = store.getCredentials();
     writeFile("auth.password_file", lines.replace(';', '\n') + "\n");
     assertRefused(store, expectedText);
     Files.delete(directory.resolve("auth.password_file"));
     assertRefused(store, "cannot read");
-    assertThat(store.getAuthenticator().getCredentials()).isSameAs(previous);
+    assertThat(store.getCredentials()).isSameAs(previous);
 
     writeFile("auth.password_file", "old\n");
     reloadFiles(store);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ValueBudget;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Credentials;
 import dev.weir.sim.SimulatedCluster;
 import io.netty.buffer.ByteBuf;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.store.ValueBudget;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Credentials;
 import dev.weir.server.loop.StaleInputGuard;
 import io.netty.buffer.ByteBuf;

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.Node;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.server.auth.AuditLog;
+import dev.weir.server.auth.Caller;
+import dev.weir.server.auth.Principal;
 import dev.weir.server.data.DataService;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
@@ -55,6 +58,7 @@ class ReplySizeTest {
             EmptyHttpHeaders.INSTANCE,
             new byte[1],
             "",
+            Caller.of(Principal.CLIENT, null, new AuditLog()),
             nowNanos,
             nowNanos,
             () -> true,

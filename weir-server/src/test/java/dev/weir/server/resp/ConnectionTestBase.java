@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.TestSupport;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Credentials;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;

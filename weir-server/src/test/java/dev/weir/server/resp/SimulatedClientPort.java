@@ -9,7 +9,8 @@ import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.TestSupport;
-import dev.weir.server.config.Authenticator;
+import dev.weir.server.auth.Authenticator;
+import dev.weir.server.auth.UserDirectory;
 import dev.weir.server.config.Credentials;
 import dev.weir.server.data.DataService;
 import dev.weir.server.health.ReadinessMonitor;
@@ -76,7 +77,7 @@ public final class SimulatedClientPort implements AutoCloseable {
             new ReplyBudget(192 << 20, 100, new DirectMemoryLimits(1 << 30), valueBudget),
             new CommandDispatcher(
                 data,
-                new NodeCommands(loop, service, data, clusterCommands),
+                new NodeCommands(loop, service, data, clusterCommands, new UserDirectory()),
                 new SessionCommands(
                     new Authenticator(() -> Credentials.UNSET),
                     new ClientAdministration(List.of())),

@@ -17,6 +17,8 @@ import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
+import dev.weir.core.user.User;
+import dev.weir.core.user.UserChange;
 import io.microraft.RaftRole;
 import java.util.Comparator;
 import java.util.List;
@@ -31,8 +33,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator commands on membership and transfers. They work on any node, are idempotent, and
- * fail with {@link ClusterOperationException}.
+ * The operator commands on membership, transfers and users. They work on any node, are idempotent,
+ * and fail with {@link ClusterOperationException}.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -253,6 +255,18 @@ public final class ClusterOperations implements TransferLog {
 
   public CompletableFuture<OperationResult> healTransfers() {
     return client.sendCommand(new MetadataCommand.SetHangFault(HangFault.NONE));
+  }
+
+  public CompletableFuture<OperationResult> addUser(User user) {
+    return client.sendCommand(new MetadataCommand.AddUser(user));
+  }
+
+  public CompletableFuture<OperationResult> updateUser(String name, UserChange change) {
+    return client.sendCommand(new MetadataCommand.UpdateUser(name, change));
+  }
+
+  public CompletableFuture<OperationResult> removeUser(String name) {
+    return client.sendCommand(new MetadataCommand.RemoveUser(name));
   }
 
   public CompletableFuture<OperationResult> raiseLossEpoch(long minLossEpoch) {

@@ -143,6 +143,13 @@ final class CommandServer {
       return transfers.advanceTransfer(advance);
     } else if (command instanceof MetadataCommand.ChangeInSyncReplicas change) {
       return current.changeInSyncReplicas(change);
+    } else if (command instanceof MetadataCommand.AddUser add) {
+      return current.submitEdit(editor -> UserEdits.addUser(editor, add.user()));
+    } else if (command instanceof MetadataCommand.UpdateUser update) {
+      return current.submitEdit(
+          editor -> UserEdits.updateUser(editor, update.name(), update.change()));
+    } else if (command instanceof MetadataCommand.RemoveUser remove) {
+      return current.submitEdit(editor -> UserEdits.removeUser(editor, remove.name()));
     } else if (command instanceof MetadataCommand.RaiseLossEpoch raise) {
       return current.submitEdit(
           editor ->

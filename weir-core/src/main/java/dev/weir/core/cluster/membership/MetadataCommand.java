@@ -7,6 +7,8 @@ import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.InSyncChange;
 import dev.weir.core.ring.TransferState;
+import dev.weir.core.user.User;
+import dev.weir.core.user.UserChange;
 import java.util.List;
 
 /** A request to the metadata leader. Every command is idempotent. */
@@ -22,6 +24,9 @@ import java.util.List;
   @JsonSubTypes.Type(MetadataCommand.AdvanceTransfer.class),
   @JsonSubTypes.Type(MetadataCommand.ChangeInSyncReplicas.class),
   @JsonSubTypes.Type(MetadataCommand.RaiseLossEpoch.class),
+  @JsonSubTypes.Type(MetadataCommand.AddUser.class),
+  @JsonSubTypes.Type(MetadataCommand.UpdateUser.class),
+  @JsonSubTypes.Type(MetadataCommand.RemoveUser.class),
   @JsonSubTypes.Type(MetadataCommand.SetHangFault.class)
 })
 sealed interface MetadataCommand {
@@ -50,6 +55,12 @@ sealed interface MetadataCommand {
       implements MetadataCommand {}
 
   record RaiseLossEpoch(long minLossEpoch) implements MetadataCommand {}
+
+  record AddUser(User user) implements MetadataCommand {}
+
+  record UpdateUser(String name, UserChange change) implements MetadataCommand {}
+
+  record RemoveUser(String name) implements MetadataCommand {}
 
   record SetHangFault(HangFault fault) implements MetadataCommand {}
 }

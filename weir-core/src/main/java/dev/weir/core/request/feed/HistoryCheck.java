@@ -216,7 +216,8 @@ final class HistoryCheck {
   private Map<NodeId, ListRequest> createFormerOwnerRequests(
       ChangeCursor cursor, Predicate<CursorLogPosition> isSelected) {
     // An answer is final once the node counts for its own partitions.
-    var allSlots = new ScanFilter(0, Slots.SLOT_COUNT - 1, filter.glob(), false);
+    var allSlots =
+        new ScanFilter(0, Slots.SLOT_COUNT - 1, filter.glob(), false, filter.readableKeys());
     Map<NodeId, ListRequest> requests = new LinkedHashMap<>();
     for (Member member : dependencies.view().getMembers()) {
       NodeId node = member.id();

@@ -19,7 +19,9 @@ public record CursorToken(long clusterId, long filterHash, ByteBuf content) {
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   public static long hashFilter(ScanFilter filter) {
-    return Key.HASHER.hashBytesToLong(ScanFilter.CODEC.toBytes(filter));
+    ByteBuf options = Wire.createBuffer(64);
+    filter.writeOptions(options);
+    return Key.HASHER.hashBytesToLong(ByteBufUtil.getBytes(options));
   }
 
   public String encodeText(byte format) {

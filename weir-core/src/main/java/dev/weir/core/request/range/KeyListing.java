@@ -88,7 +88,9 @@ public final class KeyListing {
     }
     Key omittedKey = scan.omittedKey();
     if (omittedKey != null) {
-      keys.add(omittedKey);
+      if (query.readableKeys().matches(omittedKey.getBytes())) {
+        keys.add(omittedKey);
+      }
       return finishAt(partitionIndex, omittedKey);
     }
     Key lastKey = scan.page().lastKey();

@@ -1,5 +1,6 @@
 package dev.weir.core.request.range;
 
+import dev.weir.core.store.KeyPatterns;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -22,6 +23,9 @@ public sealed interface PageQuery permits RangeQuery, ScanQuery {
 
   /** Returns whether {@code key}, with its live {@code siblings}, belongs in the page. */
   boolean selectsKey(Key key, List<Version> siblings);
+
+  /** Returns the keys that the client's user may read. No other key is in a page or an error. */
+  KeyPatterns readableKeys();
 
   /** At least 1. */
   int maxKeyCount();

@@ -153,6 +153,9 @@ final class RangeOperation {
 
   /** A read of the key alone is subject to the node's budget for large values. */
   private CompletableFuture<RangeResult> finishWithOmittedKey(Key key) {
+    if (!query.readableKeys().matches(key.getBytes())) {
+      return finishAt(key);
+    }
     var page = new CompletableFuture<RangeResult>();
     coordinator.read(
         key,

@@ -1,5 +1,6 @@
 package dev.weir.core.request.range;
 
+import dev.weir.core.store.KeyPatterns;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.Version;
@@ -14,7 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param range lies within the order hash of {@code tagKey}
  * @param maxKeyCount at least 1
  */
-public record RangeQuery(Key tagKey, KeyRange range, int maxKeyCount) implements PageQuery {
+public record RangeQuery(Key tagKey, KeyRange range, int maxKeyCount, KeyPatterns readableKeys)
+    implements PageQuery {
+  public RangeQuery(Key tagKey, KeyRange range, int maxKeyCount) {
+    this(tagKey, range, maxKeyCount, KeyPatterns.ALL);
+  }
+
   @Override
   public int getStartSlot() {
     return tagKey.getSlot();
@@ -38,6 +44,6 @@ public record RangeQuery(Key tagKey, KeyRange range, int maxKeyCount) implements
   /** Two tags can have one order hash. */
   @Override
   public boolean selectsKey(Key key, List<Version> siblings) {
-    return Arrays.equals(key.getTag(), tagKey.getTag());
+    return Arrays.equals(key.getTag(), tagKey.getTag()) && readableKeys.matches(key.getBytes());
   }
 }

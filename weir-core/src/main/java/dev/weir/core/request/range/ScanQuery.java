@@ -1,5 +1,6 @@
 package dev.weir.core.request.range;
 
+import dev.weir.core.store.KeyPatterns;
 import dev.weir.core.store.KeyRange;
 import dev.weir.core.store.ScanFilter;
 import dev.weir.core.version.Key;
@@ -32,6 +33,11 @@ public record ScanQuery(ScanFilter filter, @Nullable ScanCursor cursor, int maxK
   @Override
   public KeyRange getPartitionRange() {
     return KeyRange.ALL.withFilter(filter);
+  }
+
+  @Override
+  public KeyPatterns readableKeys() {
+    return filter.readableKeys();
   }
 
   @Override

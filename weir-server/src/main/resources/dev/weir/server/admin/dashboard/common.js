@@ -2,8 +2,8 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const NUMBER_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** Requests `path` and returns the reply's `status` and JSON `body`. */
-export async function fetchJson(path, password) {
-  const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`weir:${password}`)));
+export async function fetchJson(path, { user, password }) {
+  const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user || "default"}:${password}`)));
   const response = await fetch(path, {
     headers: password ? { Authorization: `Basic ${credentials}` } : {},
     // Suppresses the browser's own prompt, whose cache holds only one of the two passwords.

@@ -20,12 +20,12 @@ function createSiblingRow(sibling) {
   ];
 }
 
-async function describeKey(key, operatorPassword) {
+async function describeKey(key, login) {
   const encodedKey = encodeURIComponent(key);
   const passwordInput = getElement("client-password");
   const [read, placement] = await Promise.all([
-    fetchJson(`v1/kv/${encodedKey}?stale`, passwordInput.value),
-    fetchJson(`v1/locate?key=${encodedKey}`, operatorPassword),
+    fetchJson(`v1/kv/${encodedKey}?stale`, passwordInput.value ? { password: passwordInput.value } : login.user ? login : {}),
+    fetchJson(`v1/locate?key=${encodedKey}`, login),
   ]);
   if (read.status === 401) {
     passwordInput.hidden = false;
@@ -43,9 +43,9 @@ async function describeKey(key, operatorPassword) {
 }
 
 /** Shows the siblings and replicas of `key`, unless a later look-up has started by then. */
-export async function lookUpKey(key, operatorPassword) {
+export async function lookUpKey(key, login) {
   const lookupId = ++latestLookupId;
   getElement("lookup-result").replaceChildren("Loading…");
-  const children = await describeKey(key, operatorPassword).catch((error) => [createElement("p", "critical", error.message)]);
+  const children = await describeKey(key, login).catch((error) => [createElement("p", "critical", error.message)]);
   if (lookupId === latestLookupId) getElement("lookup-result").replaceChildren(...children);
 }

@@ -8,7 +8,7 @@ const POLL_INTERVAL_MS = 2_000;
 const LATE_REPLY_MS = 1_000;
 const main = document.querySelector("main");
 /** Held in memory only. */
-let operatorPassword = "";
+let login = { user: "", password: "" };
 
 function showError(message) {
   getElement("poll-error").textContent = message;
@@ -16,8 +16,8 @@ function showError(message) {
   main.classList.toggle("stale", Boolean(message));
 }
 
-function showLogin() {
-  showError(operatorPassword ? "The operator password is wrong." : "");
+function showLogin(message) {
+  showError(login.password ? message : "");
   renderSummary("Signed out", "");
   main.hidden = true;
   getElement("login").hidden = false;
@@ -31,9 +31,10 @@ async function pollCluster() {
   }, LATE_REPLY_MS);
   try {
     const [status, transfers] = await Promise.all(
-      ["v1/status", "v1/transfers"].map((path) => fetchJson(path, operatorPassword)),
+      ["v1/status", "v1/transfers"].map((path) => fetchJson(path, login)),
     );
-    if (status.status === 401) return showLogin();
+    if (status.status === 401) return showLogin("The user or the password is wrong.");
+    if (status.body.error === "NOPERM") return showLogin("This user needs the role monitor or operator.");
     if (status.status !== 200) throw new Error(status.body.message);
     showError("");
     main.hidden = false;
@@ -52,13 +53,13 @@ async function pollCluster() {
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  operatorPassword = getElement("operator-password").value;
+  login = { user: getElement("user").value, password: getElement("operator-password").value };
   event.target.reset();
   event.target.hidden = true;
   pollCluster();
 });
 getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  lookUpKey(getElement("key").value, operatorPassword);
+  lookUpKey(getElement("key").value, login);
 });
 pollCluster();

@@ -1,0 +1,2 @@
+/** The users that the metadata log records. */
+package dev.weir.core.user;
