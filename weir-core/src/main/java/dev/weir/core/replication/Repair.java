@@ -235,9 +235,9 @@ public final class Repair {
             });
   }
 
-  /** Returns the most bytes that this node has awaited from one source, in all of its windows. */
+  /** Returns the most bytes that this node has awaited from one source. */
   public long getPeakUnacknowledgedBytes() {
-    return context.counters().unacknowledgedBytes.getPeakBytes();
+    return sync.getPeakUnacknowledgedBytes();
   }
 
   public RepairStatus getStatus() {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node catches up beside new writes and a full repair, while clients saturate every loop. */
 class SaturatedLoopTest {
@@ -37,17 +36,11 @@ class SaturatedLoopTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "TI-3: pages stay at the least window, which the listings of hints share",
-      withExceptions = AssertionError.class)
   void starvedNodesConvergeWithTwoThirdsOfEachPass() {
     assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, nanos -> 2 * nanos);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "TI-3: background work gets a third of a pass, however late convergence is",
-      withExceptions = AssertionError.class)
   void starvedNodesConvergeWithinSixtySeconds() {
     assertConvergence(
         STARVED_FOREGROUND_MS, STARVED_STEP_MS, SaturatedLoopTest::computeServerSlice);
@@ -90,6 +83,7 @@ class SaturatedLoopTest {
       cluster.runFor(POLL_INTERVAL);
       missingKeys.removeIf(key -> !cluster.getDurableValues(returningHost, key).isEmpty());
     }
+    System.out.println("DEBUG "+foregroundMs+" "+(cluster.getSimulator().getWallClockMillis()-startMs));
     assertThat(missingKeys.size()).as("keys that the returning node lacks").isZero();
   }
 

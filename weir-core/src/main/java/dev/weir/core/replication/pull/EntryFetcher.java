@@ -56,15 +56,11 @@ final class EntryFetcher {
 
   private static final long REFUSAL_BACKOFF_MS = 2_000;
 
-  /** The scheduler of a node that is being filled runs no more at once. */
-  private static final long MAX_UNSTORED_BYTES = 16 << 20;
-
   final RefusedListings refusedListings;
   private final RepairContext context;
   private final Store store;
   private final PullProtocol.FetchMethods fetchMethods;
 
-  private long unstoredBytes;
   private boolean isBackingOff;
 
   EntryFetcher(RepairContext context, PullProtocol.FetchMethods fetchMethods) {
@@ -135,10 +131,6 @@ final class EntryFetcher {
                   "the store refused repaired keys of partitionIndex=" + target.partitionIndex()));
         });
     return durable;
-  }
-
-  boolean isStoreBehind() {
-    return unstoredBytes > MAX_UNSTORED_BYTES;
   }
 
   boolean isBackingOff() {
@@ -375,11 +367,7 @@ final class EntryFetcher {
   /** The values have arrived, so the rate limit delays the next request and not their storage. */
   private <T> CompletableFuture<T> chargeStorage(
       Target target, long costBytes, CompletableFuture<T> durable) {
-    unstoredBytes += costBytes;
-    return context
-        .scheduler()
-        .submit(target.workClass(), costBytes, () -> durable)
-        .whenComplete((result, failure) -> unstoredBytes -= costBytes);
+    return context.scheduler().submit(target.workClass(), costBytes, () -> durable);
   }
 
   private void checkSourceIsMember(Target target) {

@@ -308,7 +308,7 @@ final class PageSource {
     return context
         .scheduler()
         .submitWithTimeout(
-            workClass, maxCostBytes, SourceWindow.computeTimeoutMs(maxCostBytes), step)
+            workClass, maxCostBytes, PullProtocol.computeTimeoutMs(maxCostBytes), step)
         .thenApply(
             result -> {
               context

@@ -37,54 +37,24 @@ public final class PartitionPuller {
   private static final int SLOT_COUNT = 4;
 
   /**
-   * A round trip takes tens of milliseconds on a node that is behind. The windows bound the bytes.
+   * A round trip takes tens of milliseconds on a node that is behind. The credits bound the bytes.
    */
   private static final int RECOVERY_SLOT_COUNT = 16;
-
-  private static final long RECOVERY_WINDOW_BYTES = 4 << 20;
-  private static final long WATERMARK_WINDOW_BYTES = 1 << 20;
-  private static final long ROUTINE_WINDOW_BYTES =
-      UnacknowledgedBytes.MAX_BYTES - RECOVERY_WINDOW_BYTES - WATERMARK_WINDOW_BYTES;
 
   /** Longer than the delay before a failed pull is repeated and can fail again. */
   private static final long INTERRUPTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private record SlotKey(NodeId source, int priority) {}
 
-  /**
-   * The windows of one priority. If recovery shared them with work that the scheduler holds at its
-   * floor, it would wait in a window that this work shrank.
-   */
-  private final class Puller {
-    final EntryFetcher fetcher;
-    private final Map<NodeId, SourceClient> sources = new HashMap<>();
-    private final long windowBytes;
-
-    Puller(long windowBytes) {
-      this(windowBytes, PullProtocol.MEMBER_FETCH);
-    }
-
-    Puller(long windowBytes, PullProtocol.FetchMethods fetchMethods) {
-      this.fetcher = new EntryFetcher(context, fetchMethods);
-      this.windowBytes = windowBytes;
-    }
-
-    SourceClient getSource(NodeId source) {
-      return sources.computeIfAbsent(
-          source,
-          id ->
-              new SourceClient(
-                  context,
-                  id,
-                  new SourceWindow(context.loop(), windowBytes, fetcher::isStoreBehind)));
-    }
-  }
-
   private final RepairContext context;
-  private final Puller recoveryPuller;
-  private final Puller routinePuller;
-  private final Puller watermarkPuller;
-  private final Puller displacedPuller;
+  private final PullCredits credits;
+
+  // Each has its own backoff after the store has refused its keys.
+  private final EntryFetcher recoveryFetcher;
+  private final EntryFetcher routineFetcher;
+  private final EntryFetcher watermarkFetcher;
+  private final EntryFetcher displacedFetcher;
+
   private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
   private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
   private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
@@ -93,11 +63,12 @@ public final class PartitionPuller {
 
   public PartitionPuller(RepairContext context) {
     this.context = context;
-    this.recoveryPuller = new Puller(RECOVERY_WINDOW_BYTES);
-    this.routinePuller = new Puller(ROUTINE_WINDOW_BYTES);
+    this.credits = new PullCredits(context.loop());
+    this.recoveryFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
+    this.routineFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
+    this.watermarkFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
+    this.displacedFetcher = new EntryFetcher(context, PullProtocol.DISPLACED_FETCH);
     this.interruptionExpiryNanos = context.loop().getNanos();
-    this.watermarkPuller = new Puller(WATERMARK_WINDOW_BYTES);
-    this.displacedPuller = new Puller(ROUTINE_WINDOW_BYTES, PullProtocol.DISPLACED_FETCH);
   }
 
   public void start() {
@@ -117,7 +88,7 @@ public final class PartitionPuller {
    */
   public CompletableFuture<PullResult> syncFrom(
       int partitionIndex, NodeId source, PullOptions options) {
-    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
+    EntryFetcher fetcher = getFetcher(options.workClass());
     var goal =
         new PullGoal(
             source,
@@ -132,9 +103,8 @@ public final class PartitionPuller {
    */
   public CompletableFuture<Void> fetchMissing(
       int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
-    Puller puller = getPuller(workClass);
-    var target = new EntryFetcher.Target(puller.getSource(source), partitionIndex, workClass);
-    return fetchPages(puller, target, entries, (entry, local) -> {});
+    var target = new EntryFetcher.Target(createClient(source, workClass), partitionIndex, workClass);
+    return fetchPages(getFetcher(workClass), target, entries, (entry, local) -> {});
   }
 
   /**
@@ -145,14 +115,14 @@ public final class PartitionPuller {
       int partitionIndex, NodeId source, List<KeyEntry> entries) {
     var target =
         new EntryFetcher.Target(
-            displacedPuller.getSource(source), partitionIndex, WorkClass.HANDOFF);
+            createClient(source, WorkClass.HANDOFF), partitionIndex, WorkClass.HANDOFF);
     boolean[] hasMissingEntry = {false};
     return fetchPages(
-            displacedPuller,
+            displacedFetcher,
             target,
             entries,
             (entry, local) ->
-                hasMissingEntry[0] |= displacedPuller.fetcher.isMissing(target, entry, local))
+                hasMissingEntry[0] |= displacedFetcher.isMissing(target, entry, local))
         .whenComplete(
             (result, failure) -> {
               if (hasMissingEntry[0]) {
@@ -162,7 +132,7 @@ public final class PartitionPuller {
   }
 
   private CompletableFuture<Void> fetchPages(
-      Puller puller,
+      EntryFetcher fetcher,
       EntryFetcher.Target target,
       List<KeyEntry> entries,
       BiConsumer<KeyEntry, KeyState> observer) {
@@ -170,7 +140,7 @@ public final class PartitionPuller {
             context.loop(),
             EntryFetcher.splitIntoPages(entries),
             2,
-            page -> puller.fetcher.fetchMissing(target, page, observer))
+            page -> fetcher.fetchMissing(target, page, observer))
         .thenCompose(result -> syncStore(target.workClass()));
   }
 
@@ -184,8 +154,7 @@ public final class PartitionPuller {
 
   CompletableFuture<PullProtocol.LookupResponse> lookUpKeys(
       NodeId owner, int partitionIndex, List<Key> keys) {
-    return getPuller(WorkClass.HANDOFF)
-        .getSource(owner)
+    return createClient(owner, WorkClass.HANDOFF)
         .lookUpKeys(partitionIndex, WorkClass.HANDOFF, keys)
         .thenApply(
             response -> {
@@ -199,9 +168,8 @@ public final class PartitionPuller {
 
   /** Durably merges {@code deltas}, which have their values, as if fetched from {@code holder}. */
   CompletableFuture<Void> applyEntries(NodeId holder, int partitionIndex, List<KeyEntry> deltas) {
-    Puller puller = getPuller(WorkClass.HANDOFF);
-    return puller.fetcher.applyEntries(
-        new EntryFetcher.Target(puller.getSource(holder), partitionIndex, WorkClass.HANDOFF),
+    return recoveryFetcher.applyEntries(
+        new EntryFetcher.Target(createClient(holder, WorkClass.HANDOFF), partitionIndex, WorkClass.HANDOFF),
         deltas);
   }
 
@@ -217,7 +185,7 @@ public final class PartitionPuller {
       NodeId source,
       PullOptions options,
       BiConsumer<KeyEntry, KeyState> observer) {
-    EntryFetcher fetcher = getPuller(options.workClass()).fetcher;
+    EntryFetcher fetcher = getFetcher(options.workClass());
     return addGoal(
         partitionIndex,
         new PullGoal(
@@ -235,6 +203,11 @@ public final class PartitionPuller {
   public boolean isRecovering(int partitionIndex) {
     PartitionRepair repair = repairs.get(partitionIndex);
     return repair != null && repair.isRecovering();
+  }
+
+  /** Returns the most bytes that this node has awaited from one source. */
+  public long getPeakUnacknowledgedBytes() {
+    return credits.getPeakBytes();
   }
 
   public boolean hasRecentInterruption() {
@@ -256,7 +229,7 @@ public final class PartitionPuller {
         new ArrayDeque<>(
             Collections.nCopies(PARALLEL_VERIFY_COUNT, CompletableFuture.completedFuture(null)));
     for (int partitionIndex : partitionIndexes) {
-      var run = new VerifyTask(createRoutineSession(partitionIndex, source), routinePuller.fetcher);
+      var run = new VerifyTask(createRoutineSession(partitionIndex, source), routineFetcher);
       CompletableFuture<Void> listing =
           listings.remove().thenComposeAsync(previous -> run.listSuspects(), context.loop());
       listings.add(listing.exceptionally(failure -> null));
@@ -268,7 +241,7 @@ public final class PartitionPuller {
   private PullSession createRoutineSession(int partitionIndex, NodeId peer) {
     return new PullSession(
         context,
-        routinePuller.getSource(peer),
+        createClient(peer, WorkClass.COMPARISON),
         partitionIndex,
         PullOptions.of(WorkClass.COMPARISON));
   }
@@ -280,7 +253,7 @@ public final class PartitionPuller {
             partitionIndex, index -> new PartitionRepair(context, index, this::recordInterruption))
         .addGoal(
             goal,
-            getPuller(goal.options().workClass()).getSource(goal.source()),
+            createClient(goal.source(), goal.options().workClass()),
             slots.computeIfAbsent(
                 new SlotKey(goal.source(), goal.getPriority()),
                 key ->
@@ -290,7 +263,7 @@ public final class PartitionPuller {
 
   /**
    * A node that has just started lacks CPU time, so its other pulls would delay the quorums. The
-   * pulls of recovery share a window, in which the listings of hints would delay missing keys.
+   * listings of hints would delay missing keys in the same way.
    */
   private int getSlotCount(int priority, boolean isRecovery) {
     if (priority == PullGoal.QUORUM_PRIORITY) {
@@ -330,10 +303,14 @@ public final class PartitionPuller {
     return queued;
   }
 
-  private Puller getPuller(WorkClass workClass) {
+  private SourceClient createClient(NodeId source, WorkClass workClass) {
+    return new SourceClient(context.node(), source, credits.getAccount(source, workClass));
+  }
+
+  private EntryFetcher getFetcher(WorkClass workClass) {
     if (workClass == WorkClass.WATERMARK) {
-      return watermarkPuller;
+      return watermarkFetcher;
     }
-    return workClass.isRecovery() ? recoveryPuller : routinePuller;
+    return workClass.isRecovery() ? recoveryFetcher : routineFetcher;
   }
 }

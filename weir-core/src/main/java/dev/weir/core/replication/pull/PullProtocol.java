@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class PullProtocol {
   static final long TIMEOUT_MS = 10_000;
 
+  /** A request gets time for its bytes at 1 Mbit/s. */
+  private static final long MIN_BYTES_PER_MS = 125;
+
   /** The scheduler's cost of looking up or listing one key. */
   static final long METADATA_COST_BYTES = 128;
 
@@ -342,5 +345,9 @@ final class PullProtocol {
         LongStream.generate(input::readLong)
             .limit(input.readBoolean() ? HashTree.LEAF_COUNT : 0)
             .toArray());
+  }
+
+  static long computeTimeoutMs(long costBytes) {
+    return TIMEOUT_MS + costBytes / MIN_BYTES_PER_MS;
   }
 }

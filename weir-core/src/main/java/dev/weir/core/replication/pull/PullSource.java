@@ -163,6 +163,6 @@ public final class PullSource {
       WorkClass workClass, long costBytes, Supplier<CompletableFuture<T>> step) {
     return context
         .scheduler()
-        .submitWithTimeout(workClass, costBytes, SourceWindow.computeTimeoutMs(costBytes), step);
+        .submitWithTimeout(workClass, costBytes, PullProtocol.computeTimeoutMs(costBytes), step);
   }
 }

@@ -16,6 +16,4 @@ public final class RepairCounters {
 
   /** Value bytes that other nodes fetched from this one. */
   public long bytesSent;
-
-  public final UnacknowledgedBytes unacknowledgedBytes = new UnacknowledgedBytes();
 }

@@ -14,18 +14,18 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** This node's requests to one source, within that source's window. */
+/** This node's requests of one class to one source, within their {@link PullCredits}. */
 final class SourceClient {
+  private static final long MAX_BATCH_BYTES = 320 << 10;
+
   private final NodeContext node;
   private final NodeId sourceId;
-  private final SourceWindow window;
-  private final UnacknowledgedBytes unacknowledgedBytes;
+  private final PullCredits.Account credits;
 
-  SourceClient(RepairContext context, NodeId sourceId, SourceWindow window) {
-    this.node = context.node();
-    this.unacknowledgedBytes = context.counters().unacknowledgedBytes;
+  SourceClient(NodeContext node, NodeId sourceId, PullCredits.Account credits) {
+    this.node = node;
     this.sourceId = sourceId;
-    this.window = window;
+    this.credits = credits;
   }
 
   NodeId getSourceId() {
@@ -33,41 +33,28 @@ final class SourceClient {
   }
 
   long getPageBytes() {
-    return Math.min(PullProtocol.MAX_PAGE_BYTES, window.getLimitBytes());
+    return Math.min(PullProtocol.MAX_PAGE_BYTES, credits.getLimitBytes());
   }
 
   long getBatchBytes() {
-    return window.getBatchBytes();
+    return Math.min(MAX_BATCH_BYTES, credits.getLimitBytes());
   }
 
-  /** Sends a small request outside the window. */
+  /** Sends a small request that needs no credits. */
   <Q, R> CompletableFuture<R> callMethod(RpcMethod<Q, R> method, Q request) {
     return node.rpc().call(sourceId, method, request, PullProtocol.TIMEOUT_MS);
   }
 
-  /** Holds {@code costBytes} of the window until {@code consumer} has finished too. */
+  /** Holds {@code costBytes} of the credits until {@code consumer} has finished too. */
   <Q, R, T> CompletableFuture<T> callInWindow(
       RpcMethod<Q, R> method,
       Q request,
       long costBytes,
       Function<R, CompletableFuture<T>> consumer) {
-    return window.runRequest(
+    return credits.runRequest(
         costBytes,
-        () ->
-            unacknowledgedBytes.runRequest(
-                sourceId,
-                costBytes,
-                () ->
-                    window
-                        .measureRoundTrip(
-                            () ->
-                                node.rpc()
-                                    .call(
-                                        sourceId,
-                                        method,
-                                        request,
-                                        SourceWindow.computeTimeoutMs(costBytes)))
-                        .thenCompose(consumer)));
+        () -> node.rpc().call(sourceId, method, request, PullProtocol.computeTimeoutMs(costBytes)),
+        consumer);
   }
 
   CompletableFuture<LookupResponse> lookUpKeys(

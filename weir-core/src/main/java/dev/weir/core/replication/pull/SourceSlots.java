@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 final class SourceSlots {
 
   /**
-   * The limit while a long pull runs. These fill the source's window, and more would only keep
+   * The limit while a long pull runs. These use all of the source's credits, and more would only keep
    * their partitions from a source that finishes earlier.
    */
   private static final int LONG_PULL_SLOT_COUNT = 4;
