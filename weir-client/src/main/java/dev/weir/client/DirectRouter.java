@@ -194,6 +194,7 @@ final class DirectRouter {
       @Nullable Connection fallback,
       long nowNanos) {
     boolean isWrite = operation.command instanceof WriteCommand;
+    skipStarvedReplica(group, nowNanos);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
     Connection lagging = null;
     int storingCount = 0;
@@ -229,9 +230,33 @@ final class DirectRouter {
     if (isWrite && promptCount < 2) {
       attempt.handleLateQuorum(nowNanos);
     } else {
-      (isWrite && needsSpareCopy ? degradedWrites : otherAttempts).add(attempt);
+      (isWrite && (needsSpareCopy || lagging != null) ? degradedWrites : otherAttempts)
+          .add(attempt);
     }
     return true;
+  }
+
+  /**
+   * A starved replica pulls its writes in bulk, so it needs neither a copy nor a hint while both
+   * others are prompt (journal/starved-node.md).
+   */
+  private void skipStarvedReplica(ReplicaGroup group, long nowNanos) {
+    int starvedIndex = -1;
+    int promptCount = 0;
+    for (int index = 0; index < group.replicas.length && index < REPLICA_COUNT; index++) {
+      Connection connection = group.replicas[index].getConnection();
+      if (connection == null || states[index] == ReplicaState.UNREACHABLE) {
+        return;
+      }
+      if (connection.clockPoller.clock.isStarved()) {
+        starvedIndex = index;
+      } else if (states[index] == ReplicaState.READY && isPrompt(connection, nowNanos)) {
+        promptCount++;
+      }
+    }
+    if (starvedIndex >= 0 && promptCount == 2) {
+      states[starvedIndex] = ReplicaState.LAGGING;
+    }
   }
 
   private static boolean haveEqualStamps(List<Connection> recipients) {
@@ -266,6 +291,7 @@ final class DirectRouter {
   private boolean isPrompt(Connection connection, long nowNanos) {
     return connection.isVoting
         && !connection.clockPoller.clock.isDiskSlow()
+        && !connection.clockPoller.clock.isStarved()
         && !isPaused(connection, nowNanos);
   }
 

@@ -69,7 +69,7 @@ final class Replies {
   static ClockSample parseClockSample(Reply reply) {
     long[] fields = getElements(reply).stream().mapToLong(Replies::getInteger).toArray();
     var time = new DirectTime(fields[1], fields[2], fields[3]);
-    return new ClockSample(fields[0], time, fields[4] != 0);
+    return new ClockSample(fields[0], time, fields[4] != 0, fields[5] != 0);
   }
 
   static RangePage parseRangePage(Reply reply) {

@@ -78,8 +78,8 @@ final class StubNode extends SimpleChannelInboundHandler<ByteBuf> {
       }
       case "DIRECT.CLOCK" -> {
         long nowMs = System.currentTimeMillis();
-        RespWriter.writeArrayHeader(output, 5);
-        writeIntegers(output, vote, nowMs, nowMs, nowMs, 0);
+        RespWriter.writeArrayHeader(output, 6);
+        writeIntegers(output, vote, nowMs, nowMs, nowMs, 0, 0);
       }
       case "KV.GET" -> writeReadResult(output, arguments[1]);
       case "KV.PUT", "CLIENT", "PING", "KV.UNORDERED" -> {

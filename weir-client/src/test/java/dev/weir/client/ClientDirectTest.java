@@ -355,6 +355,44 @@ class ClientDirectTest extends ClientTestBase {
                 == WriteOutcome.HINTED);
   }
 
+  @Test
+  void leavesOutAStarvedReplicaWithoutAHintOrAForwardedCopy() {
+    MockNode fallback = cluster.nodes.get(3);
+    MockNode starved = replicas.get(2);
+    sampleAllClocks();
+    waitUntilReadsAreDirect();
+    starved.isStarved = true;
+    Set<Integer> recipientCounts = ConcurrentHashMap.newKeySet();
+    firstNode.recordListener =
+        (record, isCompressed) -> recipientCounts.add(record.recipients().replicaHashes().length);
+
+    waitUntil(
+        () -> {
+          cluster.nodes.forEach(node -> node.commands.clear());
+          assertAcknowledged(putMany(20, WRITER));
+          client.get(key).join();
+          cluster.waitForPass();
+          return starved.commands.isEmpty() && fallback.commands.isEmpty();
+        });
+
+    assertThat(recipientCounts).contains(3).doesNotContain(2);
+  }
+
+  @Test
+  void usesAStarvedReplicaThatTheQuorumNeeds() {
+    replicas.get(2).isStarved = true;
+    waitUntil(
+        () -> {
+          replicas.get(2).commands.clear();
+          assertAcknowledged(putMany(20, WRITER));
+          return countDirectWrites(replicas.get(2)) == 0;
+        });
+
+    replicas.get(1).kill();
+
+    waitUntil(() -> putValue() == WriteOutcome.OK);
+  }
+
   /** A replica that is not frozen still answers PING, so it never counts as silent. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

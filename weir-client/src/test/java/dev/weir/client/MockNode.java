@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One server of a {@link MockCluster}. A read returns its own key as the value. */
@@ -106,6 +107,9 @@ final class MockNode {
   final Map<String, Set<Channel>> connectionsByCommand = new ConcurrentHashMap<>();
 
   volatile long stampMs;
+
+  /** The last field of the node's clock samples. */
+  volatile boolean isStarved;
 
   private final MockCluster cluster;
   private final ServerBootstrap bootstrap;
@@ -246,7 +250,9 @@ final class MockNode {
           dictionary = acceptsDictionaries ? decompressor.openDictionary(arguments[1]) : null;
           output.writeCharSequence(acceptsDictionaries ? OK : "-OVERLOADED shed\r\n", UTF_8);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
-          output.writeCharSequence("*5\r\n:0\r\n:" + stampMs + "\r\n" + ":0\r\n".repeat(3), UTF_8);
+          RespWriter.writeArrayHeader(output, 6);
+          LongStream.of(0, stampMs, 0, 0, 0, isStarved ? 1 : 0)
+              .forEach(field -> RespWriter.writeInteger(output, field));
         } else {
           RespWriter.writeBulkString(output, name);
         }

@@ -141,7 +141,7 @@ public final class Node {
             repair::countsWithAllReplicas,
             repair::getCompleteTimeMs);
     coordinator = new Coordinator(context, topology, health);
-    direct = new DirectService(coordinator, replica);
+    direct = new DirectService(coordinator, replica, scheduler::isStarved);
     ranges = new RangeCoordinator(context, topology, health::isUsable, coordinator);
     changes = new ChangeCoordinator(context, health::isUsableForClients, coordinator, ranges);
     LossRecords losses = repair.getCatchUp().getLossRecords();
@@ -207,7 +207,7 @@ public final class Node {
     new FrameStamps(context).start();
     topology.start();
     operations.start();
-    scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos);
+    scheduler.start(this::getQuorumRole, health::getSlowLatencyNanos, repair::isBehind);
     health.start();
     var resync = new Format1Resync(context, topology, repair.getPuller());
     var clockSampler = new ClockSampler(context, topology);
@@ -270,10 +270,10 @@ public final class Node {
       return QuorumRole.REQUIRED;
     }
     boolean isFilling =
-        repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget();
-    return isFilling && health.isUsable(context.selfId()) && health.areOtherReplicasUsable()
-        ? QuorumRole.FILLING
-        : QuorumRole.REDUNDANT;
+        health.isUsable(context.selfId())
+            ? repair.isFarBehind() || repair.getCatchUp().isCatchingUp() || transfers.isSoleTarget()
+            : repair.isBehind();
+    return isFilling && health.areOtherReplicasUsable() ? QuorumRole.FILLING : QuorumRole.REDUNDANT;
   }
 
   public NodeContext getContext() {

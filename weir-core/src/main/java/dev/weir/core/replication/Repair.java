@@ -153,6 +153,11 @@ public final class Repair {
     return context.partitions().hasBackfillRequest(partitionIndex);
   }
 
+  /** See {@link Exchange#isBehind()}. */
+  public boolean isBehind() {
+    return exchange.isBehind();
+  }
+
   /** See {@link Exchange#isFarBehind}. */
   public boolean isFarBehind() {
     return exchange.isFarBehind();

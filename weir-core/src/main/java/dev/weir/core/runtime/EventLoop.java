@@ -63,6 +63,9 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
+  /** While {@code isPreferred}, the tasks of {@link #executeBackground} get the larger share. */
+  default void setBackgroundPreferred(boolean isPreferred) {}
+
   /**
    * Runs a short {@code batch} inline. The clocks may keep their first reading until it returns, so
    * it must not measure its own duration.

@@ -62,6 +62,11 @@ public final class NodeClock {
     return Objects.requireNonNull(sample).isDiskSlow();
   }
 
+  /** Returns false without a sample. */
+  public boolean isStarved() {
+    return sample != null && sample.isStarved();
+  }
+
   public long getNodeHash() {
     return Objects.requireNonNull(sample).nodeHash();
   }

@@ -82,6 +82,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
+  private boolean isBackgroundPreferred;
   private long intervalNanos;
 
   private boolean isTimeCached;
@@ -142,7 +143,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!backgroundTasks.isEmpty()) {
       long nowNanos = System.nanoTime();
       long idleNanos = deferredTasks.isEmpty() ? startNanos + intervalNanos - nowNanos : 0;
-      runBackgroundTasks(computeSliceNanos(nowNanos - busySinceNanos, idleNanos));
+      runBackgroundTasks(
+          computeSliceNanos(nowNanos - busySinceNanos, idleNanos, isBackgroundPreferred));
     }
     passCount++;
     return startNanos;
@@ -151,10 +153,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /**
    * Background tasks get the time in which the loop would ignore its sockets anyway, and at least a
    * third of a pass. With a larger share, each pass would collect more input than the one before
-   * long before the node is saturated (journal/write-tail.md).
+   * long before the node is saturated (journal/write-tail.md). A node that cannot catch up
+   * otherwise prefers them, and gives them two thirds.
    */
-  static long computeSliceNanos(long foregroundNanos, long idleNanos) {
-    return Math.max(MIN_SLICE_NANOS, Math.max(idleNanos, foregroundNanos / 2));
+  static long computeSliceNanos(long foregroundNanos, long idleNanos, boolean isPreferred) {
+    long shareNanos = isPreferred ? 2 * foregroundNanos : foregroundNanos / 2;
+    return Math.max(MIN_SLICE_NANOS, Math.max(idleNanos, shareNanos));
   }
 
   private void sleepUntil(long deadlineNanos) {
@@ -265,6 +269,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (!netty.inEventLoop()) {
       queueTask(() -> {}); // Ends a blocking wait.
     }
+  }
+
+  @Override
+  public void setBackgroundPreferred(boolean isPreferred) {
+    isBackgroundPreferred = isPreferred;
   }
 
   @Override

@@ -149,6 +149,10 @@ record CoreMetrics(
             "Recent mean time until a write is durable on this node.",
             scheduler.writeLatencyMs() / 1e3)
         .addCounter("weir_background_backoffs", "Cuts of that limit.", scheduler.backoffCount())
+        .addGauge(
+            "weir_starved",
+            "1 while the node sheds work to catch up.",
+            scheduler.isStarved() ? 1 : 0)
         .addGauge("weir_loop_lag_seconds", "Recent timer delay.", scheduler.loopLagMs() / 1e3);
     for (var work : scheduler.classes()) {
       String[] labels = {"class", formatLabel(work.workClass().name())};

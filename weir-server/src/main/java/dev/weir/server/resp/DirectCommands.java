@@ -171,7 +171,8 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
         ReplyWriter.ofInteger(sample.time().stampMs()),
         ReplyWriter.ofInteger(sample.time().horizonMs()),
         ReplyWriter.ofInteger(sample.time().wallMs()),
-        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0));
+        ReplyWriter.ofInteger(sample.isDiskSlow() ? 1 : 0),
+        ReplyWriter.ofInteger(sample.isStarved() ? 1 : 0));
   }
 
   private static CompositeReply describeReadReply(DirectReply<ReadResult> reply) {

@@ -67,7 +67,7 @@ class BackgroundTasksTest {
   void passesShrinkAfterAPauseWhileClientsNeedHalfOfTheLoop() {
     long passNanos = Duration.ofMillis(40).toNanos();
     for (int index = 0; index < 20; index++) {
-      long sliceNanos = NettyEventLoop.computeSliceNanos(passNanos / 2, 0);
+      long sliceNanos = NettyEventLoop.computeSliceNanos(passNanos / 2, 0, false);
       passNanos = passNanos / 2 + sliceNanos;
       assertThat(sliceNanos).isGreaterThanOrEqualTo(passNanos / 3);
     }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
+import dev.weir.sim.runtime.SimulatedLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.LongUnaryOperator;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class SaturatedLoopTest {
 
   @Test
   void starvedNodesConvergeWithTwoThirdsOfEachPass() {
-    assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, nanos -> 2 * nanos);
+    assertConvergence(STARVED_FOREGROUND_MS, STARVED_STEP_MS, (nanos, isPreferred) -> 2 * nanos);
   }
 
   @Test
@@ -46,11 +47,12 @@ class SaturatedLoopTest {
         STARVED_FOREGROUND_MS, STARVED_STEP_MS, SaturatedLoopTest::computeServerSlice);
   }
 
-  private static long computeServerSlice(long foregroundNanos) {
-    return NettyEventLoop.computeSliceNanos(foregroundNanos, 0);
+  private static long computeServerSlice(long foregroundNanos, boolean isPreferred) {
+    return NettyEventLoop.computeSliceNanos(foregroundNanos, 0, isPreferred);
   }
 
-  private void assertConvergence(long foregroundMs, long stepMs, LongUnaryOperator computeSlice) {
+  private void assertConvergence(
+      long foregroundMs, long stepMs, BiFunction<Long, Boolean, Long> computeSlice) {
     cluster.runFor(Duration.ofSeconds(10));
     SimulatedHost returningHost = cluster.getHost(0);
     returningHost.crash();
@@ -64,8 +66,11 @@ class SaturatedLoopTest {
     long startMs = cluster.getSimulator().getWallClockMillis();
     long foregroundNanos = MILLISECONDS.toNanos(foregroundMs);
     for (SimulatedHost host : cluster.getHosts()) {
-      long sliceNanos = computeSlice.applyAsLong(foregroundNanos);
-      host.getLoop().saturate(foregroundNanos, sliceNanos, MILLISECONDS.toNanos(stepMs));
+      SimulatedLoop loop = host.getLoop();
+      loop.saturate(
+          foregroundNanos,
+          () -> computeSlice.apply(foregroundNanos, loop.isBackgroundPreferred()),
+          MILLISECONDS.toNanos(stepMs));
       // The passes of different nodes are out of phase.
       cluster.runFor(Duration.ofMillis(foregroundMs * 3 / 10));
     }
@@ -83,7 +88,6 @@ class SaturatedLoopTest {
       cluster.runFor(POLL_INTERVAL);
       missingKeys.removeIf(key -> !cluster.getDurableValues(returningHost, key).isEmpty());
     }
-    System.out.println("DEBUG "+foregroundMs+" "+(cluster.getSimulator().getWallClockMillis()-startMs));
     assertThat(missingKeys.size()).as("keys that the returning node lacks").isZero();
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.runtime.Cancellable;
 import dev.weir.core.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ public final class SimulatedLoop implements EventLoop {
   private final Queue<Timer> deferredTimers = new ArrayDeque<>();
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
   private boolean isSaturated;
+  private boolean isBackgroundPreferred;
   private long clockSkewMs;
   private long pauseCount;
   private boolean isPaused;
@@ -131,11 +133,21 @@ public final class SimulatedLoop implements EventLoop {
     }
   }
 
+  @Override
+  public void setBackgroundPreferred(boolean isPreferred) {
+    isBackgroundPreferred = isPreferred;
+  }
+
+  public boolean isBackgroundPreferred() {
+    return isBackgroundPreferred;
+  }
+
   /**
    * From now on, each pass defers all tasks for {@code foregroundNanos}, and then starts one
-   * background task per {@code backgroundTaskNanos} for {@code sliceNanos}.
+   * background task per {@code backgroundTaskNanos} for the nanoseconds of {@code slice}.
    */
-  public void saturate(long foregroundNanos, long sliceNanos, long backgroundTaskNanos) {
+  public void saturate(long foregroundNanos, LongSupplier slice, long backgroundTaskNanos) {
+    long sliceNanos = slice.getAsLong();
     isSaturated = true;
     pause();
     simulator.schedule(foregroundNanos, this::resume);
@@ -143,8 +155,7 @@ public final class SimulatedLoop implements EventLoop {
       schedule(foregroundNanos + offsetNanos, this::runBackgroundTask);
     }
     schedule(
-        foregroundNanos + sliceNanos,
-        () -> saturate(foregroundNanos, sliceNanos, backgroundTaskNanos));
+        foregroundNanos + sliceNanos, () -> saturate(foregroundNanos, slice, backgroundTaskNanos));
   }
 
   private void runBackgroundTask() {

@@ -741,7 +741,7 @@ public class ChangeFeedTest {
     fixture.runSeconds(0.1);
     maxKeyCount = 1_000;
     long taskNanos = passDuration.toNanos() / 2;
-    coordinator.getLoop().saturate(taskNanos, taskNanos, taskNanos);
+    coordinator.getLoop().saturate(taskNanos, () -> taskNanos, taskNanos);
     Response<ChangeResult> page = submitRead(0);
     cluster.runUntil(
         () -> cluster.getNetwork().getFrameCount(READ_MESSAGE_ID + 128) >= 2,

@@ -107,7 +107,7 @@ class PartitionPullerTest {
 
   @Test
   void resumesAfterCancellationWithoutFetchingAgain() {
-    fixture.storeKeys("key", 5_000, source);
+    fixture.storeKeys("key", 10_000, source);
     var isCancelled = new AtomicBoolean();
     PullOptions options =
         OPTIONS
@@ -115,9 +115,9 @@ class PartitionPullerTest {
             .withCancellation(isCancelled::get);
 
     assertThatThrownBy(() -> runSync(options)).hasMessageContaining("cancelled");
-    assertThat(getStatus(puller).keysRepaired()).isBetween(1L, 2_500L);
+    assertThat(getStatus(puller).keysRepaired()).isBetween(1L, 5_000L);
     runSync(OPTIONS);
-    assertThat(getStatus(puller).keysRepaired()).isEqualTo(5_000);
+    assertThat(getStatus(puller).keysRepaired()).isEqualTo(10_000);
   }
 
   @Test

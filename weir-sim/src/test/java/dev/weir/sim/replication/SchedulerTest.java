@@ -49,6 +49,7 @@ class SchedulerTest {
   private double maintenanceBacklog;
   private boolean isBacklogUrgent = true;
   private QuorumRole role = QuorumRole.REDUNDANT;
+  private boolean isBehind;
   private Scheduler scheduler;
 
   @Test
@@ -279,6 +280,43 @@ class SchedulerTest {
     assertThat(completedBytes.get(workClass)).isGreaterThan(10 * 150 * MIB);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+  void isStarvedOnlyWhileBehindWithALaggingLoop(
+      boolean lacksWrites, boolean lags, boolean expected) {
+    isBehind = lacksWrites;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    if (lags) {
+      startLoopLag();
+    }
+
+    measureFor(Duration.ofSeconds(3));
+    assertThat(scheduler.isStarved()).isEqualTo(expected);
+    assertThat(loop.isBackgroundPreferred()).isEqualTo(expected);
+
+    isBehind = false;
+    measureFor(Duration.ofMillis(200));
+    assertThat(scheduler.isStarved()).isFalse();
+  }
+
+  @Test
+  void starvedNodeRecoversWithoutALimitAndSlowsItsRebuilds() {
+    role = QuorumRole.REQUIRED;
+    isBehind = true;
+    startScheduler(Map.of());
+    startForegroundWrites();
+    startLoopLag();
+    startBackgroundWork(WorkClass.CATCH_UP);
+    startBackgroundWork(WorkClass.REBUILD);
+    measureFor(Duration.ofSeconds(3));
+
+    measureFor(Duration.ofSeconds(10));
+
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 150 * MIB);
+    assertThat(completedBytes.get(WorkClass.REBUILD)).isBetween(STEP_BYTES, MIB);
+  }
+
   @Test
   void keepsTransferRateOfSourceWhileLatencyFluctuates() {
     startScheduler(Map.of());
@@ -456,7 +494,7 @@ class SchedulerTest {
                 new MemoryBlobStore(loop, new SimulatedDisk(simulator.getRandom())),
                 new DirectoryEpoch(1, false),
                 KeyLimits.DEFAULT));
-    scheduler.start(() -> role, () -> 0);
+    scheduler.start(() -> role, () -> 0, () -> isBehind);
   }
 
   /** Returns a store with only the methods that the scheduler calls. */

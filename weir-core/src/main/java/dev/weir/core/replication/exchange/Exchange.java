@@ -40,6 +40,10 @@ public final class Exchange {
       Setting.ofLong("cool_down.far_behind_keys", 100_000, 1, Long.MAX_VALUE);
 
   private static final long ROUND_INTERVAL_MS = 1_000;
+
+  /** Above the lag of a node that takes all writes by pulls, each of which follows three rounds. */
+  private static final long MAX_OWN_LAG_MS = 6_000;
+
   private static final long SUMMARY_TIMEOUT_MS = 5_000;
 
   /** Bounds one summary's size and its step. */
@@ -56,6 +60,7 @@ public final class Exchange {
   private final Map<Integer, Map<NodeId, BucketTracker>> trackers = new HashMap<>();
   private final Map<NodeId, Long> roundStartNanos = new HashMap<>();
   private boolean hasLargeBacklog;
+  private boolean isBehind;
 
   public Exchange(
       RepairContext context, PartitionPuller sync, CatchUp catchUp, Watermarks watermarks) {
@@ -130,6 +135,21 @@ public final class Exchange {
     return hasLargeBacklog && !sync.hasRecentInterruption();
   }
 
+  /**
+   * Returns whether this node was pulling writes that are several seconds old in the last round.
+   */
+  public boolean isBehind() {
+    return isBehind;
+  }
+
+  /** One other replica is enough, since each {@code OK} write that this one lacks is on both. */
+  private boolean lacksOldWrites(int partitionIndex) {
+    return (isBehind(partitionIndex) || !catchUp.isCaughtUp(partitionIndex))
+        && sync.isRecovering(partitionIndex)
+        && context.getOtherReplicas(partitionIndex).stream()
+            .allMatch(peer -> getSyncLagMs(partitionIndex, peer) > MAX_OWN_LAG_MS);
+  }
+
   private void updateBacklog() {
     hasLargeBacklog =
         context.getOwnedPartitions().stream()
@@ -151,6 +171,7 @@ public final class Exchange {
   }
 
   private void runRound() {
+    isBehind = context.getOwnedPartitions().stream().anyMatch(this::lacksOldWrites);
     Map<NodeId, List<Cursor>> cursorsByPeer = new LinkedHashMap<>();
     for (int partitionIndex : context.getOwnedPartitions()) {
       List<NodeId> replicas = context.getOtherReplicas(partitionIndex);

@@ -63,7 +63,7 @@ public final class PartitionPuller {
 
   public PartitionPuller(RepairContext context) {
     this.context = context;
-    this.credits = new PullCredits(context.loop());
+    this.credits = new PullCredits(context.loop(), context.scheduler()::getRateLimit);
     this.recoveryFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
     this.routineFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
     this.watermarkFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
@@ -103,7 +103,8 @@ public final class PartitionPuller {
    */
   public CompletableFuture<Void> fetchMissing(
       int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
-    var target = new EntryFetcher.Target(createClient(source, workClass), partitionIndex, workClass);
+    var target =
+        new EntryFetcher.Target(createClient(source, workClass), partitionIndex, workClass);
     return fetchPages(getFetcher(workClass), target, entries, (entry, local) -> {});
   }
 
@@ -169,7 +170,8 @@ public final class PartitionPuller {
   /** Durably merges {@code deltas}, which have their values, as if fetched from {@code holder}. */
   CompletableFuture<Void> applyEntries(NodeId holder, int partitionIndex, List<KeyEntry> deltas) {
     return recoveryFetcher.applyEntries(
-        new EntryFetcher.Target(createClient(holder, WorkClass.HANDOFF), partitionIndex, WorkClass.HANDOFF),
+        new EntryFetcher.Target(
+            createClient(holder, WorkClass.HANDOFF), partitionIndex, WorkClass.HANDOFF),
         deltas);
   }
 

@@ -1,11 +1,11 @@
 package dev.weir.core.replication.pull;
 
-import java.util.Arrays;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Limits the bytes that this node has requested from its sources and not yet made durable
@@ -43,8 +44,10 @@ final class PullCredits {
   /** A class that the scheduler holds at its floor leaves the other half to more urgent ones. */
   private static final long MAX_LIMIT_BYTES = MAX_SOURCE_BYTES / 2;
 
-  private static final long SLOW_ROUND_TRIP_NANOS =
+  private static final long TARGET_ROUND_TRIP_NANOS =
       TimeUnit.MILLISECONDS.toNanos(PullProtocol.TIMEOUT_MS) / 3;
+
+  private static final double MAX_GROWTH_FACTOR = 2;
 
   private record Waiter(long costBytes, CompletableFuture<Void> admission) {
     /** A request above the bound can never fit it, so it neither waits for it nor uses it. */
@@ -68,8 +71,7 @@ final class PullCredits {
         urgentBytes += account.heldBytes;
         Waiter waiter = account.waiters.peek();
         if (waiter != null
-            && (account.heldBytes == 0
-                || account.hasRoom(urgentBytes, waiter.costBytes()))) {
+            && (account.heldBytes == 0 || account.hasRoom(urgentBytes, waiter.costBytes()))) {
           if (boundedBytes + waiter.getBoundedBytes() > MAX_SOURCE_BYTES) {
             return false;
           }
@@ -97,14 +99,19 @@ final class PullCredits {
     }
 
     long getLimitBytes() {
-      return limitBytes;
+      return Math.min(limitBytes, getNodeLimitBytes());
+    }
+
+    /** A page is stored before it is charged, so this bounds the burst to a second of the rate. */
+    private long getNodeLimitBytes() {
+      return Math.min(NODE_LIMIT_BYTES, bytesPerSecond.applyAsLong(workClass));
     }
 
     /** {@code urgentBytes} is what this class and the more urgent ones hold at this source. */
     private boolean hasRoom(long urgentBytes, long costBytes) {
       return urgentBytes + costBytes <= limitBytes
           && Arrays.stream(heldBytesByClass, 0, workClass.ordinal() + 1).sum() + costBytes
-              <= NODE_LIMIT_BYTES;
+              <= getNodeLimitBytes();
     }
 
     private void addHeldBytes(Waiter waiter, int sign) {
@@ -125,7 +132,7 @@ final class PullCredits {
       CompletableFuture<T> result =
           waiter
               .admission()
-              .thenCompose(admitted -> measureRoundTrip(costBytes, call))
+              .thenCompose(admitted -> measureRoundTrip(call))
               .thenCompose(consumer)
               .whenComplete((value, failure) -> releaseBytes(waiter));
       waiters.add(waiter);
@@ -133,16 +140,23 @@ final class PullCredits {
       return result;
     }
 
-    private <R> CompletableFuture<R> measureRoundTrip(
-        long costBytes, Supplier<CompletableFuture<R>> call) {
+    private <R> CompletableFuture<R> measureRoundTrip(Supplier<CompletableFuture<R>> call) {
       long startNanos = loop.getNanos();
+      long queuedBytes = heldBytes;
       return Futures.startAction(call)
           .whenComplete(
-              (response, failure) ->
-                  limitBytes =
-                      loop.getNanos() - startNanos > SLOW_ROUND_TRIP_NANOS
-                          ? Math.max(MIN_LIMIT_BYTES, limitBytes / 2)
-                          : Math.min(MAX_LIMIT_BYTES, limitBytes + costBytes / 2));
+              (response, failure) -> adaptLimit(queuedBytes, loop.getNanos() - startNanos));
+    }
+
+    /** Moves the limit towards the bytes that the source would serve in the target time. */
+    private void adaptLimit(long queuedBytes, long roundTripNanos) {
+      double factor =
+          Math.min(MAX_GROWTH_FACTOR, TARGET_ROUND_TRIP_NANOS / (double) roundTripNanos);
+      long estimateBytes = (long) (factor * queuedBytes);
+      limitBytes =
+          factor < 1
+              ? Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, estimateBytes))
+              : Math.min(MAX_LIMIT_BYTES, Math.max(limitBytes, estimateBytes));
     }
 
     private void releaseBytes(Waiter waiter) {
@@ -152,11 +166,14 @@ final class PullCredits {
   }
 
   private final EventLoop loop;
+  private final ToLongFunction<WorkClass> bytesPerSecond;
   private final Map<NodeId, Source> sources = new HashMap<>();
   private final long[] heldBytesByClass = new long[WorkClass.values().length];
   private long peakBytes;
 
-  PullCredits(EventLoop loop) {
+  /** {@code bytesPerSecond} gives the scheduler's current rate limit. */
+  PullCredits(EventLoop loop, ToLongFunction<WorkClass> bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
     this.loop = loop;
   }
 

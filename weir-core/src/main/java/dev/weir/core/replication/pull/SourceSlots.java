@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
 final class SourceSlots {
 
   /**
-   * The limit while a long pull runs. These use all of the source's credits, and more would only keep
-   * their partitions from a source that finishes earlier.
+   * The limit while a long pull runs. These use all of the source's credits, and more would only
+   * keep their partitions from a source that finishes earlier.
    */
   private static final int LONG_PULL_SLOT_COUNT = 4;
 

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  *       decrease.
  *   <li>Recovery has a second such limit, which falls only while the delay exceeds the latency
  *       limit. Transfers share it up to a cap, and a slow disk suspends it. A node that is filling
- *       has neither limit nor cap, because no quorum waits for it.
+ *       has neither limit nor cap, also on a slow disk, because no quorum waits for it.
  *   <li>Routine work gets a share of the limit that falls as the clients' rate rises, which leaves
  *       CPU time for a burst.
  *   <li>While quorums require this node, the first limit also follows its slowest writes, and
@@ -108,13 +108,14 @@ final class RateController {
         MEAN_WEIGHT * (interval.clientBytesPerSecond - meanClientBytesPerSecond);
     double delayNanos = Math.min(interval.getDelayNanos(), last.getDelayNanos());
     isDiskSlow =
-        Math.min(interval.getDiskNanos(), last.getDiskNanos())
-            > Math.max(limitNanos, (double) slowLatencyNanos);
+        role != QuorumRole.FILLING
+            && Math.min(interval.getDiskNanos(), last.getDiskNanos())
+                > Math.max(limitNanos, (double) slowLatencyNanos);
     last = interval;
     boolean isIdle = interval.clientBytesPerSecond == 0;
     boolean isOverLimit = delayNanos > limitNanos;
     boolean isRequired = role == QuorumRole.REQUIRED && !isIdle;
-    if (role == QuorumRole.FILLING && !isDiskSlow) {
+    if (role == QuorumRole.FILLING) {
       recoveryBytesPerSecond = FILL_BYTES_PER_SECOND;
       transferCapBytesPerSecond = FILL_BYTES_PER_SECOND;
     } else if (isOverLimit) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,9 @@ public final class Scheduler {
    */
   private static final double MAX_FILL_BACKLOG = 1;
 
+  /** A starved node's rebuilds get this part of the floor. Recovery uses up their rate limit. */
+  private static final double STARVED_REBUILD_FLOOR_FACTOR = 1.0 / 8;
+
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Step<?>> steps = new ArrayDeque<>();
@@ -109,9 +113,11 @@ public final class Scheduler {
   private final RateController controller;
   private final Map<Priority, TokenBucket> buckets = new EnumMap<>(Priority.class);
   private final List<ClassQueue> queues;
+  private final StarvationDetector starvation = new StarvationDetector();
 
   private Supplier<QuorumRole> roleSupplier = () -> QuorumRole.REDUNDANT;
   private LongSupplier slowLatencyNanos = () -> 0;
+  private BooleanSupplier isBehind = () -> false;
   private long runningBytes;
   private long maxRunningBytes;
   private boolean isDispatchQueued;
@@ -141,7 +147,12 @@ public final class Scheduler {
     queues = Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   }
 
-  public void start(Supplier<QuorumRole> roleSupplier, LongSupplier slowLatencySupplier) {
+  /** {@code isBehind} tells whether this node has lacked writes for several seconds. */
+  public void start(
+      Supplier<QuorumRole> roleSupplier,
+      LongSupplier slowLatencySupplier,
+      BooleanSupplier isBehind) {
+    this.isBehind = isBehind;
     slowLatencyNanos = slowLatencySupplier;
     this.roleSupplier = roleSupplier;
     startInterval();
@@ -198,6 +209,17 @@ public final class Scheduler {
     writeNanos.accept(latencyNanos);
   }
 
+  /** Returns the bytes per second that {@code workClass} can get now. */
+  public long getRateLimit(WorkClass workClass) {
+    return (long)
+        Math.max(getFloorBytesPerSecond(workClass), getBytesPerSecond(workClass.priority));
+  }
+
+  /** See {@link StarvationDetector}. */
+  public boolean isStarved() {
+    return starvation.isStarved();
+  }
+
   public SchedulerStatus getStatus() {
     RateController.Interval last = controller.getLastInterval();
     return new SchedulerStatus(
@@ -208,6 +230,7 @@ public final class Scheduler {
         controller.getBaselineNanos() / 1e6,
         last.lagNanos() / 1e6,
         controller.getBackoffCount(),
+        isStarved(),
         queues.stream()
             .map(
                 queue ->
@@ -333,6 +356,9 @@ public final class Scheduler {
           (double) floorBytesPerSecond,
           Math.min((double) maxBytesPerSecond, controller.getMinRecoveryBytesPerSecond()));
     }
+    if (workClass == WorkClass.REBUILD && isStarved()) {
+      return floorBytesPerSecond * STARVED_REBUILD_FLOOR_FACTOR;
+    }
     return floorBytesPerSecond * (workClass == WorkClass.MAINTENANCE ? maintenanceFloorFactor : 1);
   }
 
@@ -374,7 +400,9 @@ public final class Scheduler {
     double maintenanceBacklog = Math.min(1, storeStatus.maintenanceBacklog());
     maintenanceFloorFactor = Math.pow(MAX_MAINTENANCE_FLOOR_FACTOR, maintenanceBacklog);
     double elapsedSeconds = (loop.getNanos() - intervalStartNanos) / 1e9;
-    QuorumRole role = roleSupplier.get();
+    starvation.closeInterval(lagNanos.getAverage(), elapsedSeconds, isBehind);
+    loop.setBackgroundPreferred(isStarved());
+    QuorumRole role = isStarved() ? QuorumRole.FILLING : roleSupplier.get();
     maxRunningBytes =
         (role == QuorumRole.FILLING ? MAX_FILL_RUNNING_BYTES : MAX_RUNNING_BYTES) / diskNodeCount;
     maxUrgentBacklog = role == QuorumRole.FILLING ? MAX_FILL_BACKLOG : MAX_URGENT_BACKLOG;

@@ -15,6 +15,7 @@ public record SchedulerStatus(
     double baselineWriteLatencyMs,
     double loopLagMs,
     long backoffCount,
+    boolean isStarved,
     List<ClassStatus> classes) {
 
   /** One class's queue, and its totals since the process started. */

@@ -17,6 +17,7 @@ import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
+import java.util.function.BooleanSupplier;
 
 /**
  * Serves the requests that a client sends to each replica itself. A refusal makes the client use
@@ -48,10 +49,12 @@ public final class DirectService {
   final Admission readAdmission;
 
   private final NodeContext context;
+  private final BooleanSupplier isStarved;
   private final long requestTimeoutNanos;
   private final long timeoutNanos;
 
-  public DirectService(Coordinator coordinator, Replica replica) {
+  public DirectService(Coordinator coordinator, Replica replica, BooleanSupplier isStarved) {
+    this.isStarved = isStarved;
     this.coordinator = coordinator;
     this.replica = replica;
     context = coordinator.dispatcher.context;
@@ -85,7 +88,7 @@ public final class DirectService {
     WriteTime now = context.stamps().getWriteTime();
     long stampMs = Math.max(now.stampMs() - MAX_SLEW_MS, now.horizonMs());
     var time = new DirectTime(stampMs, now.horizonMs(), now.wallMs());
-    callback.onSuccess(new ClockSample(selfHash, time, isCooledDown()));
+    callback.onSuccess(new ClockSample(selfHash, time, isCooledDown(), isStarved.getAsBoolean()));
   }
 
   /** Stores {@code batch}, and runs {@code onCompletion} once, when every record has its result. */

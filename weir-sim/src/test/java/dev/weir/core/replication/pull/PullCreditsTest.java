@@ -20,7 +20,8 @@ class PullCreditsTest {
 
   private final Simulator simulator = new Simulator(1);
   private final SimulatedLoop loop = new SimulatedLoop(simulator, "receiver");
-  private final PullCredits credits = new PullCredits(loop);
+  private long bytesPerSecond = 1L << 30;
+  private final PullCredits credits = new PullCredits(loop, workClass -> bytesPerSecond);
   private final Map<WorkClass, Long> heldBytes = new EnumMap<>(WorkClass.class);
   private LongSupplier roundTripMs = () -> 10;
   private long storeMs = 1;
@@ -58,6 +59,17 @@ class PullCreditsTest {
     simulator.runFor(Duration.ofSeconds(60));
 
     assertThat(getHeldBytes(WorkClass.CATCH_UP)).isBetween(24 * MIB, 24 * MIB + 12 * REQUEST_BYTES);
+  }
+
+  @Test
+  void holdsOneSecondOfTheRateLimitOfASlowDisk() {
+    startRequests("a", WorkClass.CATCH_UP);
+    simulator.runFor(Duration.ofMillis(205));
+
+    bytesPerSecond = MIB / 2;
+    simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(getHeldBytes(WorkClass.CATCH_UP)).isEqualTo(MIB / 2);
   }
 
   @Test
