@@ -83,7 +83,7 @@ public final class Main {
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine(String... arguments) {
+  public static CommandLine createCommandLine(String... arguments) {
     CommandLine commandLine = new CommandLine(new Main());
     commandLine
         .getCommandSpec()

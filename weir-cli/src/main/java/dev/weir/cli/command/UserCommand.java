@@ -16,10 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,17 +28,23 @@ import picocli.CommandLine.Parameters;
 public final class UserCommand {
   private static final String PATH = "/v1/users";
 
+  /** Replaces the description of {@code --password-file}. */
+  private static final String HELP_BUNDLE = "dev.weir.cli.command.user-help";
+
   /** The attributes of a user. */
   static final class UserOptions {
     @Parameters(paramLabel = "NAME", description = "The user's name.")
     String name;
 
     @Option(
-        names = PasswordOptions.TEMPORARY_NAME,
+        names = "--operator-password-file",
         paramLabel = "FILE",
         description =
-            "The user's password, of 16 characters or more. During a rotation, one per line.")
-    @Nullable Path passwordFile;
+            "Your own password. Default: WEIR_OPERATOR_PASSWORD, or with --user WEIR_PASSWORD.")
+    @Nullable Path operatorPasswordFile;
+
+    /** Its {@code --password-file} is that of the changed user. */
+    @Mixin HostOptions host;
 
     @Option(
         names = "--read",
@@ -64,9 +67,10 @@ public final class UserCommand {
 
     ObjectNode createBody(boolean clearsRead, boolean clearsWrite) {
       ObjectNode body = JsonNodeFactory.instance.objectNode();
-      if (passwordFile != null) {
+      if (host.passwordFile != null) {
         try {
-          PasswordFile.readAcceptedPasswords(passwordFile).forEach(body.putArray("passwords")::add);
+          PasswordFile.readAcceptedPasswords(host.passwordFile)
+              .forEach(body.putArray("passwords")::add);
         } catch (IllegalArgumentException e) {
           throw new CommandException("--password-file: " + e.getMessage(), e);
         }
@@ -74,6 +78,13 @@ public final class UserCommand {
       putPatterns(body, "read", readPatterns, clearsRead);
       putPatterns(body, "write", writePatterns, clearsWrite);
       return role == null ? body : body.put("role", role.getLowerCaseName());
+    }
+
+    void sendChange(String action, ObjectNode body) {
+      host.passwordFile = operatorPasswordFile;
+      host.printMessage(
+          host.createChangeClient()
+              .postBytes(getPath(name, action), Map.of(), body.toString().getBytes(UTF_8)));
     }
 
     private static void putPatterns(
@@ -87,55 +98,30 @@ public final class UserCommand {
     }
   }
 
-  /** Makes {@code --password-file} that of the changed user, and not that of the operator. */
-  static final class PasswordOptions implements IModelTransformer {
-    static final String TEMPORARY_NAME = "--user-password-file";
-
-    @Override
-    public CommandSpec transform(CommandSpec command) {
-      if (command.findOption(TEMPORARY_NAME) != null) {
-        replaceOption(command, "--password-file", "--operator-password-file");
-        replaceOption(command, TEMPORARY_NAME, "--password-file");
-      }
-      return command;
-    }
-
-    private static void replaceOption(CommandSpec command, String oldName, String newName) {
-      OptionSpec option = command.findOption(oldName);
-      command.remove(option).addOption(option.toBuilder().names(newName).build());
-    }
-  }
-
   @Command(
       name = "add",
-      modelTransformer = PasswordOptions.class,
+      resourceBundle = HELP_BUNDLE,
       description = "Add a user, who may do only what these options grant.")
   static final class Add implements Runnable {
     @Mixin UserOptions user;
-    @Mixin HostOptions host;
 
     @Override
     public void run() {
-      if (user.passwordFile == null) {
+      if (user.host.passwordFile == null) {
         throw new IllegalArgumentException(
             "a user needs --password-file FILE; create one with `openssl rand -hex 32 > FILE`");
       }
-      sendChange(
-          host,
-          user.name,
-          "add",
-          user.createBody(/* clearsRead= */ false, /* clearsWrite= */ false));
+      user.sendChange("add", user.createBody(/* clearsRead= */ false, /* clearsWrite= */ false));
     }
   }
 
   @Command(
       name = "update",
-      modelTransformer = PasswordOptions.class,
+      resourceBundle = HELP_BUNDLE,
       description =
           "Replace a user's passwords, read patterns, write patterns or role, and keep the rest.")
   static final class Update implements Runnable {
     @Mixin UserOptions user;
-    @Mixin HostOptions host;
 
     @Option(names = "--no-read", description = "Remove all read patterns.")
     boolean clearsRead;
@@ -149,7 +135,7 @@ public final class UserCommand {
       if (body.isEmpty()) {
         throw new IllegalArgumentException("nothing to update; see `weir user update --help`");
       }
-      sendChange(host, user.name, "update", body);
+      user.sendChange("update", body);
     }
   }
 
@@ -172,12 +158,6 @@ public final class UserCommand {
         (out, reply) ->
             Table.printRows(
                 out, reply.path("users"), "name", "role", "password_count", "read", "write"));
-  }
-
-  private static void sendChange(HostOptions host, String name, String action, ObjectNode body) {
-    host.printMessage(
-        host.createChangeClient()
-            .postBytes(getPath(name, action), Map.of(), body.toString().getBytes(UTF_8)));
   }
 
   private static String getPath(String name, String action) {

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.cli.api.NodeAddress;
-import dev.weir.cli.command.StatusCommands;
-import dev.weir.cli.command.UserCommand;
+import dev.weir.cli.Main;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.RefusedException;
 import dev.weir.client.WeirClient;
@@ -123,12 +121,10 @@ class UserAccessTest {
   }
 
   /** Returns the exit code, a space and the output. */
-  private String runCommand(Object command, String arguments) {
+  private String runCommand(String arguments) {
     var output = new StringWriter();
     int exitCode =
-        new CommandLine(command)
-            .registerConverter(NodeAddress.class, NodeAddress::parse)
-            .setCaseInsensitiveEnumValuesAllowed(true)
+        Main.createCommandLine()
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
             .execute((arguments + " --host " + seed).split(" "));
@@ -139,7 +135,7 @@ class UserAccessTest {
     String arguments =
         "add %s %s --password-file %s --operator-password-file %s"
             .formatted(name, options, writePassword(name), writePassword("root"));
-    assertThat(runCommand(new UserCommand(), arguments)).startsWith("0 added user " + name);
+    assertThat(runCommand("user " + arguments)).startsWith("0 added user " + name);
   }
 
   private static Socket connect(int port, String name, String... commands) throws IOException {
@@ -206,12 +202,12 @@ class UserAccessTest {
     try (Socket socket = connect(sharedProxyPort, "temporary")) {
       assertThat(socket.getInputStream().readNBytes(5)).asString(UTF_8).isEqualTo("+OK\r\n");
 
-      assertThat(runCommand(new UserCommand(), removal)).startsWith("0 removed");
+      assertThat(runCommand("user " + removal)).startsWith("0 removed");
 
       socket.setSoTimeout(5_000);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
-    assertThat(runCommand(new UserCommand(), removal)).startsWith("1 no user is named temporary");
+    assertThat(runCommand("user " + removal)).startsWith("1 no user is named temporary");
   }
 
   @ParameterizedTest
@@ -255,20 +251,19 @@ class UserAccessTest {
   void commandsRunWithTheRoleOfTheirUser() throws Exception {
     addUser("prometheus", "--role monitor --read x");
     String login = "--user prometheus --password-file " + writePassword("prometheus");
-    waitUntil(() -> runCommand(new StatusCommands.Ring(), login).startsWith("0 "));
-    assertThat(runCommand(new UserCommand(), "list " + login))
+    waitUntil(() -> runCommand("ring " + login).startsWith("0 "));
+    assertThat(runCommand("user list " + login))
         .startsWith("1 ")
         .contains("user prometheus may not use GET /v1/users");
 
     assertThat(
             runCommand(
-                new UserCommand(),
-                "update prometheus --role operator --no-read --operator-password-file "
+                "user update prometheus --role operator --no-read --operator-password-file "
                     + writePassword("root")))
         .startsWith("0 updated user prometheus (read=[] write=[] role=operator)");
 
-    waitUntil(() -> runCommand(new UserCommand(), "list " + login).startsWith("0 "));
-    assertThat(runCommand(new UserCommand(), "list " + login))
+    waitUntil(() -> runCommand("user list " + login).startsWith("0 "));
+    assertThat(runCommand("user list " + login))
         .containsPattern("billing +none +1 +billing:\\*,vehicle:\\*:status +billing:\\*");
   }
 }
