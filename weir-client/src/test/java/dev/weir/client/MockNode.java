@@ -9,7 +9,7 @@ import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.direct.FrameRecord;
-import dev.weir.protocol.direct.ValueDecompressor;
+import dev.weir.protocol.direct.ValueDictionary;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.protocol.direct.WriteFrameReply;
@@ -182,8 +182,7 @@ final class MockNode {
     private final RequestDecoder decoder = new RequestDecoder();
     private boolean authenticated = cluster.password == null;
     private boolean unordered;
-    private final ValueDecompressor decompressor = new ValueDecompressor();
-    private ValueDecompressor.Dictionary dictionary;
+    private ValueDictionary dictionary;
     private long nextIndex;
 
     @Override
@@ -247,7 +246,7 @@ final class MockNode {
         if (name.equals("CLUSTER")) {
           cluster.writeSlots(output);
         } else if (name.equals("DIRECT.DICTIONARY")) {
-          dictionary = acceptsDictionaries ? decompressor.openDictionary(arguments[1]) : null;
+          dictionary = acceptsDictionaries ? ValueDictionary.parseBytes(arguments[1]) : null;
           output.writeCharSequence(acceptsDictionaries ? OK : "-OVERLOADED shed\r\n", UTF_8);
         } else if (name.equals("DIRECT.CLOCK") && directReply != null) {
           RespWriter.writeArrayHeader(output, 6);
@@ -288,7 +287,7 @@ final class MockNode {
 
   /** Each record counts as the command {@code DIRECT.WRITE key writer}. */
   private void handleFrame(
-      byte[][] arguments, ValueDecompressor.Dictionary dictionary, long index, ByteBuf output) {
+      byte[][] arguments, ValueDictionary dictionary, long index, ByteBuf output) {
     frameCount.incrementAndGet();
     var reply = new WriteFrameReply();
     boolean isDropped = false;

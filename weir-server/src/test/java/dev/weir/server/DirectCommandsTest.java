@@ -118,7 +118,11 @@ class DirectCommandsTest extends SharedCluster {
       assertThat(owner.callForText("DIRECT.DICTIONARY", dictionary)).isEqualTo("+OK");
       assertThat(client.callForText("DIRECT.WRITE", frame)).contains("no dictionary");
       assertThat(owner.callForText("DIRECT.WRITE", frame)).doesNotStartWith("-");
-      assertThat(client.callForList("KV.LOCAL", "compressed").toString()).contains(value);
+      String stored = client.callForList("KV.LOCAL", "compressed").get(1).toString();
+      assertThat(stored).contains(value);
+      // An uncompressed retry is the same write.
+      assertThat(client.callForText("DIRECT.WRITE", encodeFrame(record))).doesNotStartWith("-");
+      assertThat(client.callForList("KV.LOCAL", "compressed").get(1)).hasToString(stored);
 
       assertThat(owner.callForText("DIRECT.DICTIONARY", "x".repeat(16_385)))
           .startsWith("-ERR the dictionary has 16385 bytes");

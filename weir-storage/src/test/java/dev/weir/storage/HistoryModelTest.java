@@ -122,8 +122,9 @@ class HistoryModelTest {
   private KeyState createPut(String writer, long stampMs, long ttlMs) {
     Dot dot = Writes.createDot(writer, ++sequence);
     Version version =
-        Version.ofValue(
-            dot, stampMs, stampMs + ttlMs, Writes.createValue(dot, random.nextInt(500)));
+        Writes.compressValue(
+            Version.ofValue(
+                dot, stampMs, stampMs + ttlMs, Writes.createValue(dot, random.nextInt(500))));
     return KeyState.ofWrite(
         version, Bounds.computeBoundMs(version, stampMs, GRACE_MS), VersionVector.EMPTY);
   }

@@ -34,6 +34,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dweir.seedCount=N} runs more seeds.
  */
 class StoreModelTest {
+  /** The values of the last one are compressed. */
+  private static final List<String> WRITERS =
+      List.of("writer-0", "writer-1", Writes.VEHICLE_PREFIX);
+
   private static final int PARTITION_COUNT = 3;
   private static final int ROUND_COUNT = 14;
 
@@ -113,9 +117,8 @@ class StoreModelTest {
     String tag = number % 5 < 2 ? "{tag}" : "";
     var key =
         new PartitionKey(number % PARTITION_COUNT, Key.of(tag + number + "-".repeat(number % 900)));
-    Dot dot =
-        Writes.createDot(
-            "writer-" + random.nextInt(3), (nowMs - Writes.START_MS) / 500 + random.nextInt(3));
+    String writer = WRITERS.get(random.nextInt(WRITERS.size()));
+    Dot dot = Writes.createDot(writer, (nowMs - Writes.START_MS) / 500 + random.nextInt(3));
     KeyState known = attempted.getOrDefault(key, KeyState.EMPTY);
     // Equal dots get equal lengths, so that every copy of a write has the same bytes.
     int valueLength =

@@ -7,8 +7,12 @@ import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
+import dev.weir.protocol.direct.CompressedValue;
+import dev.weir.protocol.direct.ValueCompressor;
+import dev.weir.protocol.direct.ValueDictionary;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Builds client writes whose values follow from their dots, so that any copy can be verified. */
 public final class Writes {
@@ -20,7 +24,30 @@ public final class Writes {
   /** The values of writers with this prefix are compressible. */
   static final String VEHICLE_PREFIX = "vehicle/";
 
+  private static final ValueCompressor COMPRESSOR =
+      ValueCompressor.trainCompressor(
+              IntStream.range(0, 40)
+                  .mapToObj(index -> createValue(createDot(VEHICLE_PREFIX, -index), 500))
+                  .toList())
+          .orElseThrow();
+
+  static final ValueDictionary DICTIONARY = new ValueDictionary(COMPRESSOR.getDictionary());
+
   private Writes() {}
+
+  /**
+   * Returns {@code version} as a client would send it, which is compressed if that is worthwhile.
+   */
+  static synchronized Version compressValue(Version version) {
+    byte[] bytes =
+        version.valueLength() > ValueCompressor.MAX_VALUE_BYTES
+            ? null
+            : COMPRESSOR.compressValue(version.value());
+    return bytes == null
+        ? version
+        : version.withCompressedValue(
+            new CompressedValue(DICTIONARY, bytes, version.valueLength()));
+  }
 
   public static Dot createDot(String writer, long sequence) {
     return new Dot(
@@ -38,7 +65,8 @@ public final class Writes {
 
   public static KeyState createPut(Dot dot, long timestampMs, long expiresAtMs, int valueLength) {
     return KeyState.ofWrite(
-        Version.ofValue(dot, timestampMs, expiresAtMs, createValue(dot, valueLength)),
+        compressValue(
+            Version.ofValue(dot, timestampMs, expiresAtMs, createValue(dot, valueLength))),
         VersionVector.EMPTY);
   }
 

@@ -143,6 +143,12 @@ public final class DotGenerator {
       byte @Nullable [] value,
       byte @Nullable [] context) {
     long valueHash = value == null ? 0 : Key.HASHER.hashBytesToLong(value);
+    return deriveWriterDot(writer, epoch, sequence, valueHash, context);
+  }
+
+  /** As {@link #createWriterDot}, for a value whose hash is known. */
+  public static Dot deriveWriterDot(
+      byte[] writer, long epoch, long sequence, long valueHash, byte @Nullable [] context) {
     long contextHash = context == null ? EMPTY_CONTEXT_HASH : Key.HASHER.hashBytesToLong(context);
     long digest = Key.HASHER.hashLongLongToLong(valueHash, contextHash);
     return new Dot(new Actor(true, writer), epoch, sequence, digest);

@@ -312,7 +312,7 @@ public record KeyState(VersionVector vector, List<Version> versions) {
   /** Returns whether this state has all its values, and so can be stored. */
   public boolean isLoaded() {
     for (Version version : versions) {
-      if (version.kind() == Version.Kind.VALUE && version.value() == null) {
+      if (version.kind() == Version.Kind.VALUE && !version.hasLoadedValue()) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package dev.weir.core.version;
 
+import dev.weir.protocol.direct.CompressedValue;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param expiresAtMs wall time, or {@link #NEVER_EXPIRES}
  * @param valueLength 0 unless {@code kind} is {@link Kind#VALUE}
  * @param value null unless {@code kind} is {@link Kind#VALUE} and the value has been loaded
+ * @param compressedValue the loaded value in place of {@code value}, from a client's frame until a
+ *     store has logged it
  * @param location where the local store keeps the value, or 0; never sent to another node
  * @param isUnconfirmed whether the clocks that stamped the write may have been behind, so that only
  *     a measured age ends its TTL
@@ -35,6 +38,7 @@ public record Version(
     Kind kind,
     int valueLength,
     byte @Nullable [] value,
+    @Nullable CompressedValue compressedValue,
     long location,
     boolean isUnconfirmed,
     long arrivalDelayMs,
@@ -76,6 +80,7 @@ public record Version(
         kind,
         valueLength,
         value,
+        /* compressedValue= */ null,
         location,
         /* isUnconfirmed= */ false,
         /* arrivalDelayMs= */ 0,
@@ -94,6 +99,17 @@ public record Version(
     return new Version(dot, timeMs, timeMs, timeMs, NEVER_EXPIRES, Kind.TOMBSTONE, 0, null, 0);
   }
 
+  /** Decompresses a {@link #compressedValue}. */
+  @Override
+  public byte @Nullable [] value() {
+    return compressedValue == null ? value : compressedValue.decompress();
+  }
+
+  /** Returns whether {@link #value} is not null, without decompressing it. */
+  public boolean hasLoadedValue() {
+    return value != null || compressedValue != null;
+  }
+
   public Version withStamp(long newTimestampMs, long newHorizonMs) {
     return new Version(
         dot,
@@ -104,6 +120,7 @@ public record Version(
         kind,
         valueLength,
         value,
+        compressedValue,
         location,
         isUnconfirmed,
         arrivalDelayMs,
@@ -128,6 +145,7 @@ public record Version(
         kind,
         valueLength,
         value,
+        compressedValue,
         location,
         lifetime.isUnconfirmed(),
         lifetime.arrivalDelayMs(),
@@ -170,6 +188,7 @@ public record Version(
             kind,
             valueLength,
             value,
+            compressedValue,
             location,
             isUnconfirmed,
             arrivalDelayMs,
@@ -187,6 +206,7 @@ public record Version(
         kind,
         valueLength,
         value,
+        compressedValue,
         location,
         isUnconfirmed,
         arrivalDelayMs,
@@ -204,6 +224,7 @@ public record Version(
         kind,
         valueLength,
         value,
+        compressedValue,
         location,
         isUnconfirmed,
         arrivalDelayMs,
@@ -221,6 +242,19 @@ public record Version(
   }
 
   public Version withPayload(int newLength, byte @Nullable [] newValue, long newLocation) {
+    return withPayload(newLength, newValue, /* newCompressedValue= */ null, newLocation);
+  }
+
+  /** Returns this version with a value that is decompressed only if {@link #value} is called. */
+  public Version withCompressedValue(CompressedValue compressed) {
+    return withPayload(compressed.getPlainLength(), /* newValue= */ null, compressed, 0);
+  }
+
+  private Version withPayload(
+      int newLength,
+      byte @Nullable [] newValue,
+      @Nullable CompressedValue newCompressedValue,
+      long newLocation) {
     return new Version(
         dot,
         timestampMs,
@@ -230,6 +264,7 @@ public record Version(
         kind,
         newLength,
         newValue,
+        newCompressedValue,
         newLocation,
         isUnconfirmed,
         arrivalDelayMs,
@@ -247,6 +282,7 @@ public record Version(
         Kind.EXPIRED,
         /* valueLength= */ 0,
         /* value= */ null,
+        /* compressedValue= */ null,
         /* location= */ 0,
         isUnconfirmed,
         arrivalDelayMs,

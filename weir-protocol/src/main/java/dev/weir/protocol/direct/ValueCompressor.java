@@ -13,8 +13,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compresses single values with one dictionary, for {@link ValueDecompressor}. The result is a
- * Zstandard frame without the magic number and the content size (journal/value-compression.md).
+ * Compresses single values with one dictionary, into the bytes of {@link CompressedValue}s
+ * (journal/value-compression.md).
  *
  * <p>Zstandard sees only direct buffers, because an array would block garbage collection while its
  * thread waits for a core. Not thread-safe.
@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCompressor {
   public static final int MAX_VALUE_BYTES = 16 << 10;
   public static final int MAX_DICTIONARY_BYTES = 16 << 10;
+
+  /** A frame header without optional fields, and the header of the only block. Neither is sent. */
+  static final int ZSTANDARD_HEADER_BYTES = 5;
+
+  private static final int BLOCK_HEADER_OFFSET = 2;
 
   /** Higher levels make telemetry no smaller. */
   private static final int COMPRESSION_LEVEL = 1;
@@ -31,16 +36,16 @@ public final class ValueCompressor {
 
   private static final Cleaner CLEANER = Cleaner.create();
 
-  private final byte[] dictionary;
+  private final ValueDictionary dictionary;
   private final ZstdCompressCtx context = new ZstdCompressCtx();
   private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_VALUE_BYTES);
   private final ByteBuffer output =
       ByteBuffer.allocateDirect((int) Zstd.compressBound(MAX_VALUE_BYTES));
 
   private ValueCompressor(byte[] dictionary) {
-    this.dictionary = dictionary;
+    this.dictionary = new ValueDictionary(dictionary);
     CLEANER.register(this, context::close);
-    context.setMagicless(true).setContentSize(false);
+    context.setMagicless(true).setContentSize(false).setDictID(false);
     context.loadDict(new ZstdDictCompress(dictionary, COMPRESSION_LEVEL));
   }
 
@@ -81,7 +86,12 @@ public final class ValueCompressor {
 
   /** The caller must not change the array. It contains parts of the samples. */
   public byte[] getDictionary() {
-    return dictionary;
+    return dictionary.getBytes();
+  }
+
+  /** Returns the header of a frame's last block, if that is a compressed one. */
+  static int computeBlockHeader(int blockBytes) {
+    return blockBytes << 3 | 0b101;
   }
 
   /** Returns null if compression saves less than a quarter of {@code value}. */
@@ -92,11 +102,15 @@ public final class ValueCompressor {
     } finally {
       Reference.reachabilityFence(this);
     }
-    if (!isWorthwhile(compressedBytes, value.length)) {
+    int blockBytes = compressedBytes - ZSTANDARD_HEADER_BYTES;
+    int blockHeader = Integer.reverseBytes(output.clear().getInt(BLOCK_HEADER_OFFSET)) & 0xFF_FFFF;
+    if (blockHeader != computeBlockHeader(blockBytes)
+        || !isWorthwhile(CompressedValue.HEADER_BYTES + blockBytes, value.length)) {
       return null;
     }
-    var compressed = new byte[compressedBytes];
-    output.get(0, compressed);
+    var compressed = new byte[CompressedValue.HEADER_BYTES + blockBytes];
+    output.get(ZSTANDARD_HEADER_BYTES, compressed, CompressedValue.HEADER_BYTES, blockBytes);
+    CompressedValue.writeHeader(compressed, value, dictionary);
     return compressed;
   }
 }

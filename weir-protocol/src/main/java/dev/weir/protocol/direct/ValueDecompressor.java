@@ -1,92 +1,62 @@
 package dev.weir.protocol.direct;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdDictDecompress;
 import com.github.luben.zstd.ZstdException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Decompresses the values of {@link ValueCompressor}s. Its dictionaries share one context, which
- * therefore stays in the processor's cache. Not thread-safe, and neither are its dictionaries.
- */
-public final class ValueDecompressor {
+/** One thread's context and buffers for the blocks of {@link CompressedValue}s. */
+final class ValueDecompressor {
   private static final Cleaner CLEANER = Cleaner.create();
+  private static final ThreadLocal<ValueDecompressor> DECOMPRESSORS =
+      ThreadLocal.withInitial(ValueDecompressor::new);
+
+  /** A Zstandard frame header without optional fields, and with a window of 32 KiB. */
+  private static final short FRAME_HEADER = 0x0028;
 
   private final ZstdDecompressCtx context = new ZstdDecompressCtx().setMagicless(true);
-  private final ByteBuffer input = ByteBuffer.allocateDirect(ValueCompressor.MAX_VALUE_BYTES);
+  private final ByteBuffer input =
+      ByteBuffer.allocateDirect(
+          ValueCompressor.ZSTANDARD_HEADER_BYTES + ValueCompressor.MAX_VALUE_BYTES);
   private final ByteBuffer output = ByteBuffer.allocateDirect(ValueCompressor.MAX_VALUE_BYTES);
-  private @Nullable Dictionary loadedDictionary;
-  private int dictionaryCount;
 
-  public ValueDecompressor() {
+  private ValueDecompressor() {
     CLEANER.register(this, context::close);
   }
 
-  /** Returns the number of open dictionaries. Each takes up to 44 KiB of native memory. */
-  public int getDictionaryCount() {
-    return dictionaryCount;
-  }
-
   /**
-   * Loads a client's dictionary.
+   * Returns the value of {@code bytes}, which have the layout of a {@link CompressedValue}.
    *
-   * @throws IllegalArgumentException if {@code bytes} is too large or malformed
+   * @throws IllegalArgumentException if the block is malformed, or has another length
    */
-  public Dictionary openDictionary(byte[] bytes) {
-    if (bytes.length > ValueCompressor.MAX_DICTIONARY_BYTES) {
-      throw new IllegalArgumentException(
-          "the dictionary has %d bytes; the limit is %d"
-              .formatted(bytes.length, ValueCompressor.MAX_DICTIONARY_BYTES));
-    }
+  static byte[] decompressBlock(ValueDictionary dictionary, byte[] bytes, int plainLength) {
+    ValueDictionary.Tables tables = dictionary.retainTables();
     try {
-      return new Dictionary(new ZstdDictDecompress(bytes));
-    } catch (IllegalStateException e) {
-      throw new IllegalArgumentException("the dictionary is malformed", e);
+      return DECOMPRESSORS.get().decompressBlock(tables, bytes, plainLength);
+    } finally {
+      tables.release();
     }
   }
 
-  /** One client's dictionary. It must be closed exactly once, and not be used afterwards. */
-  public final class Dictionary implements AutoCloseable {
-    private final ZstdDictDecompress tables;
-
-    private Dictionary(ZstdDictDecompress tables) {
-      this.tables = tables;
-      dictionaryCount++;
+  private byte[] decompressBlock(ValueDictionary.Tables tables, byte[] bytes, int plainLength) {
+    int blockBytes = bytes.length - CompressedValue.HEADER_BYTES;
+    int blockHeader = ValueCompressor.computeBlockHeader(blockBytes);
+    input.clear().putShort(FRAME_HEADER);
+    input.put((byte) blockHeader).put((byte) (blockHeader >> 8)).put((byte) (blockHeader >> 16));
+    input.put(bytes, CompressedValue.HEADER_BYTES, blockBytes).flip();
+    try {
+      context.loadDict(tables.content).decompress(output.clear().limit(plainLength), input);
+    } catch (ZstdException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    } finally {
+      Reference.reachabilityFence(this);
     }
-
-    /**
-     * Fills {@code value}. Both arrays have at most {@link ValueCompressor#MAX_VALUE_BYTES}.
-     *
-     * @throws IllegalArgumentException if {@code compressed} is malformed, names another
-     *     dictionary, or has another length than {@code value}
-     */
-    void decompressValue(byte[] compressed, byte[] value) {
-      if (loadedDictionary != this) {
-        context.loadDict(tables);
-        loadedDictionary = this;
-      }
-      try {
-        context.decompress(
-            output.clear().limit(value.length), input.clear().put(compressed).flip());
-      } catch (ZstdException e) {
-        throw new IllegalArgumentException(e.getMessage(), e);
-      } finally {
-        Reference.reachabilityFence(this);
-      }
-      if (output.hasRemaining()) {
-        throw new IllegalArgumentException("it has only " + output.position() + " bytes");
-      }
-      output.get(0, value);
+    if (output.hasRemaining()) {
+      throw new IllegalArgumentException("it has only " + output.position() + " bytes");
     }
-
-    @Override
-    public void close() {
-      loadedDictionary = null;
-      dictionaryCount--;
-      tables.close();
-    }
+    var value = new byte[plainLength];
+    output.get(0, value);
+    return value;
   }
 }

@@ -26,7 +26,7 @@ package dev.weir.protocol.direct;
  * those of its own record's key. No frame depends on another, so a node can shed one without
  * decoding it.
  *
- * <p>A compressed value comes from the {@link ValueCompressor} whose dictionary the connection last
+ * <p>A compressed value is a {@link CompressedValue} of the dictionary that the connection last
  * sent. All {@code plainBytes} together fit in {@code plainPageCount} times 4 KiB, so that a node
  * can reserve them before it decodes the frame.
  *

@@ -15,7 +15,7 @@ public final class WriteFrameDecoder {
   private static final Recipients NO_RECIPIENTS = new Recipients(Recipients.NO_FALLBACK, NO_HASHES);
 
   private final FieldReader fields;
-  private final ValueDecompressor.@Nullable Dictionary dictionary;
+  private final @Nullable ValueDictionary dictionary;
   private int remainingPlainBytes;
 
   // The fields of the previous record.
@@ -24,7 +24,7 @@ public final class WriteFrameDecoder {
   private byte[] writerPrefix = WriteFrame.NO_BYTES;
   private long sequence;
 
-  private WriteFrameDecoder(byte[] frame, ValueDecompressor.@Nullable Dictionary dictionary) {
+  private WriteFrameDecoder(byte[] frame, @Nullable ValueDictionary dictionary) {
     this.dictionary = dictionary;
     fields = new FieldReader(frame);
   }
@@ -36,8 +36,7 @@ public final class WriteFrameDecoder {
    * @param dictionary that of the frame's connection
    * @throws IllegalArgumentException if any part of {@code frame} is malformed
    */
-  public static FrameRecord[] decodeFrame(
-      byte[] frame, ValueDecompressor.@Nullable Dictionary dictionary) {
+  public static FrameRecord[] decodeFrame(byte[] frame, @Nullable ValueDictionary dictionary) {
     return new WriteFrameDecoder(frame, dictionary).readRecords();
   }
 
@@ -77,15 +76,24 @@ public final class WriteFrameDecoder {
     long epoch = (flags & WriteFrame.HAS_EPOCH) != 0 ? fields.readVarint() : 0;
     sequence = fields.readDelta(sequence);
     long ttlSeconds = (flags & WriteFrame.HAS_TTL) != 0 ? fields.readVarint() : 0;
-    byte[] value = isDelete ? null : readValue(flags);
+    boolean isCompressed = (flags & WriteFrame.IS_COMPRESSED) != 0;
+    byte[] value =
+        isDelete || isCompressed ? null : fields.readBytes("value", Limits.MAX_VALUE_BYTES);
+    CompressedValue compressedValue = isCompressed ? readCompressedValue() : null;
     return new FrameRecord(
-        key, value, writer, epoch, sequence, ttlSeconds, time, recipients, latestKey);
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        ttlSeconds,
+        time,
+        recipients,
+        latestKey,
+        compressedValue);
   }
 
-  private byte[] readValue(long flags) {
-    if ((flags & WriteFrame.IS_COMPRESSED) == 0) {
-      return fields.readBytes("value", Limits.MAX_VALUE_BYTES);
-    }
+  private CompressedValue readCompressedValue() {
     long plainBytes = fields.readVarint();
     int maxBytes = Math.min(remainingPlainBytes, ValueCompressor.MAX_VALUE_BYTES);
     if (plainBytes < 0 || plainBytes > maxBytes) {
@@ -96,15 +104,15 @@ public final class WriteFrameDecoder {
       throw fields.createError("a value is compressed, but the connection has no dictionary");
     }
     byte[] compressed = fields.readBytes("the compressed value", (int) plainBytes);
-    var value = new byte[(int) plainBytes];
-    remainingPlainBytes -= value.length;
+    remainingPlainBytes -= (int) plainBytes;
     try {
-      dictionary.decompressValue(compressed, value);
+      var value = new CompressedValue(dictionary, compressed, (int) plainBytes);
+      value.verifyBytes();
+      return value;
     } catch (IllegalArgumentException e) {
       throw fields.createError(
-          "cannot decompress a value of plainBytes=" + plainBytes + ": " + e.getMessage());
+          "a compressed value of plainBytes=" + plainBytes + " is invalid: " + e.getMessage());
     }
-    return value;
   }
 
   private Recipients readRecipients(long flags) {

@@ -12,15 +12,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ValueCompressionTest {
   private final Random random = new Random(1);
   private final ValueCompressor compressor = trainCompressor(() -> createReport("speed"));
-  private final ValueDecompressor decompressor = new ValueDecompressor();
-  private final ValueDecompressor.Dictionary dictionary =
-      decompressor.openDictionary(compressor.getDictionary());
+  private final ValueDictionary dictionary = ValueDictionary.parseBytes(compressor.getDictionary());
 
   private byte[] createReport(String fieldName) {
     var report = new StringBuilder("{");
@@ -55,7 +54,7 @@ class ValueCompressionTest {
     return ((Request.Command) new RequestDecoder().decode(command)).arguments()[1];
   }
 
-  private static List<byte[]> decodeValues(byte[] frame, ValueDecompressor.Dictionary dictionary) {
+  private static List<byte[]> decodeValues(byte[] frame, ValueDictionary dictionary) {
     return Stream.of(WriteFrameDecoder.decodeFrame(frame, dictionary))
         .map(FrameRecord::value)
         .toList();
@@ -86,23 +85,21 @@ class ValueCompressionTest {
   @Test
   void alternatesBetweenDictionariesAndRefusesTheWrongOne() {
     ValueCompressor otherCompressor = trainCompressor(() -> createReport("pressure"));
-    var otherDictionary = decompressor.openDictionary(otherCompressor.getDictionary());
+    var otherDictionary = ValueDictionary.parseBytes(otherCompressor.getDictionary());
     List<byte[]> values = List.of(createReport("pressure"));
     byte[] frame = encodeFrame(compressor, values);
     byte[] otherFrame = encodeFrame(otherCompressor, values);
 
     assertThat(decodeValues(frame, dictionary)).containsExactlyElementsOf(values);
     assertThat(decodeValues(otherFrame, otherDictionary)).containsExactlyElementsOf(values);
-    otherDictionary.close();
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decodeValues(otherFrame, dictionary))
-        .withMessageContaining("Dictionary mismatch");
+        .withMessageContaining("another dictionary");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decodeValues(frame, null))
         .withMessageContaining("no dictionary");
     assertThat(decodeValues(frame, dictionary)).containsExactlyElementsOf(values);
-    assertThat(decompressor.getDictionaryCount()).isEqualTo(1);
   }
 
   @Test
@@ -110,8 +107,59 @@ class ValueCompressionTest {
     byte[] compressed = compressor.compressValue(new byte[1_000]);
     for (int declaredBytes : List.of(999, 1_001)) {
       assertThatIllegalArgumentException()
-          .isThrownBy(() -> dictionary.decompressValue(compressed, new byte[declaredBytes]));
+          .isThrownBy(
+              () -> new CompressedValue(dictionary, compressed, declaredBytes).verifyBytes());
     }
+  }
+
+  @Test
+  void refusesAnyChangedByteOfALaterValue() {
+    byte[] report = createReport("speed");
+    byte[] compressed = compressor.compressValue(report);
+    new CompressedValue(dictionary, compressed, report.length).verifyBytes();
+
+    for (int index = 0; index < compressed.length; index++) {
+      byte[] changed = compressed.clone();
+      changed[index] ^= 1;
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new CompressedValue(dictionary, changed, report.length).verifyBytes());
+    }
+  }
+
+  @Test
+  void malformedBlockWithAValidChecksumIsRefusedFirstAndLaterIsAValueOfItsLength() {
+    byte[] report = createReport("speed");
+    byte[] compressed = compressor.compressValue(report);
+    byte[] malformed = Arrays.copyOf(compressed, compressed.length - 1);
+    CompressedValue.writeHeader(malformed, report, dictionary);
+    var value = new CompressedValue(dictionary, malformed, report.length);
+
+    assertThatIllegalArgumentException().isThrownBy(value::verifyBytes);
+    new CompressedValue(dictionary, compressed, report.length).verifyBytes();
+    value.verifyBytes();
+
+    assertThat(value.decompress()).isEqualTo(new byte[report.length]);
+    for (int trial = 0; trial < 30_000; trial++) {
+      byte[] changed = compressed.clone();
+      changed[random.nextInt(changed.length)] = (byte) random.nextInt();
+      assertThat(new CompressedValue(dictionary, changed, report.length).decompress())
+          .hasSameSizeAs(report);
+    }
+  }
+
+  @Test
+  void threadsDecompressWhileTheirTablesAreEvicted() {
+    byte[] report = createReport("speed");
+    byte[] compressed = compressor.compressValue(report);
+
+    IntStream.range(0, 5_000)
+        .parallel()
+        .forEach(
+            index -> {
+              ValueDictionary.parseBytes(compressor.getDictionary());
+              assertThat(new CompressedValue(dictionary, compressed, report.length).decompress())
+                  .isEqualTo(report);
+            });
   }
 
   @Test
@@ -140,19 +188,22 @@ class ValueCompressionTest {
 
   @Test
   void damagedDictionaryIsRefusedOrGivesAValueOrAnError() {
-    byte[] frame = encodeFrame(compressor, List.of(createReport("speed")));
+    byte[] report = createReport("speed");
+    byte[] compressed = compressor.compressValue(report);
     int refusalCount = 0;
     for (int trial = 0; trial < 3_000; trial++) {
       int length = trial % 2 == 0 ? random.nextInt(300) : compressor.getDictionary().length;
       byte[] bytes = Arrays.copyOf(compressor.getDictionary(), length + 1 - trial % 2);
       bytes[random.nextInt(Math.min(200, bytes.length))] = (byte) random.nextInt();
-      try (var damaged = decompressor.openDictionary(bytes)) {
-        assertThat(decodeValues(frame, damaged)).hasSize(1);
+      try {
+        assertThat(
+                ValueDecompressor.decompressBlock(
+                    ValueDictionary.parseBytes(bytes), compressed, report.length))
+            .hasSameSizeAs(report);
       } catch (IllegalArgumentException refusal) {
         refusalCount++;
       }
     }
     assertThat(refusalCount).isBetween(1, 2_999);
-    assertThat(decompressor.getDictionaryCount()).isEqualTo(1);
   }
 }

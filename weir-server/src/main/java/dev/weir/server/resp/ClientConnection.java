@@ -457,7 +457,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     reader.releaseMemory();
     waitingBarrier = null;
     input.releaseAllChunks();
-    session.replaceDictionary(null);
+    session.dropDictionary();
   }
 
   @Override

@@ -11,7 +11,7 @@ import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.FrameRecord;
-import dev.weir.protocol.direct.ValueDecompressor;
+import dev.weir.protocol.direct.ValueDictionary;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.protocol.direct.WriteFrameReply;
@@ -30,10 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: the event loop only.
  */
-record DirectCommands(DataCommands data, DataService service, ValueDecompressor decompressor) {
-  /** Together they take at most 44 MiB. Further connections send uncompressed values. */
-  private static final int MAX_DICTIONARY_COUNT = 1024;
-
+record DirectCommands(DataCommands data, DataService service, DictionaryLimit dictionaryLimit) {
   private static final List<DirectRole> ROLES =
       List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
 
@@ -51,15 +48,15 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
     return null;
   }
 
-  /** The dictionary serves only this connection's later frames, and is never stored or sent. */
+  /** The dictionary serves only this connection's later frames, and is never sent to anyone. */
   ReplyWriter setDictionary(Session session, byte[] bytes) {
-    session.replaceDictionary(null);
-    if (decompressor.getDictionaryCount() >= MAX_DICTIONARY_COUNT) {
+    session.dropDictionary();
+    if (dictionaryLimit.isReached()) {
       return ReplyWriter.ofError(
-          ErrorCode.OVERLOADED, "the node has " + MAX_DICTIONARY_COUNT + " dictionaries");
+          ErrorCode.OVERLOADED, "the node has " + DictionaryLimit.MAX_COUNT + " dictionaries");
     }
     try {
-      session.replaceDictionary(decompressor.openDictionary(bytes));
+      session.setDictionary(ValueDictionary.parseBytes(bytes), dictionaryLimit);
     } catch (IllegalArgumentException e) {
       throw new RequestException(String.valueOf(e.getMessage()));
     }
@@ -85,14 +82,15 @@ record DirectCommands(DataCommands data, DataService service, ValueDecompressor 
       var request =
           new WriteRequest(
               key,
-              record.value(),
+              record.compressedValue() == null ? record.value() : null,
               record.writer(),
               record.epoch(),
               record.sequence(),
               /* context= */ null,
               record.ttlSeconds(),
               /* hasEarlierCopy= */ false,
-              record.latestKey() == null ? null : new Key(record.latestKey()));
+              record.latestKey() == null ? null : new Key(record.latestKey()),
+              record.compressedValue());
       batch.addWrite(request, record.time(), record.recipients());
     }
     long receivedNanos = call.receipt.receivedNanos();

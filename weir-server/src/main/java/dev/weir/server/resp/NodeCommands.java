@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.user.UserTable;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.protocol.direct.ValueDecompressor;
 import dev.weir.server.auth.Principal;
 import dev.weir.server.auth.UserDirectory;
 import dev.weir.server.data.Arguments;
@@ -36,7 +35,7 @@ final class NodeCommands implements EndpointCommands {
     this.service = service;
     this.data = data;
     this.cluster = cluster;
-    direct = new DirectCommands(data, service, new ValueDecompressor());
+    direct = new DirectCommands(data, service, new DictionaryLimit(loop));
   }
 
   private static ReplyWriter describeHotKey(HotKeys.HotKey hotKey) {

@@ -3,7 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
-import dev.weir.protocol.direct.ValueDecompressor;
+import dev.weir.protocol.direct.ValueDictionary;
 import dev.weir.server.auth.Caller;
 import dev.weir.server.auth.Principal;
 import java.net.SocketAddress;
@@ -71,7 +71,8 @@ final class Session {
   @Nullable Command lastCommand;
 
   private boolean wasUnsuitable;
-  private ValueDecompressor.@Nullable Dictionary dictionary;
+  private @Nullable ValueDictionary dictionary;
+  private @Nullable Runnable dictionaryRelease;
 
   /** No further command is read, and the connection closes after the outstanding replies. */
   boolean isClosing;
@@ -114,16 +115,22 @@ final class Session {
     return caller.principal();
   }
 
-  ValueDecompressor.@Nullable Dictionary getDictionary() {
+  @Nullable ValueDictionary getDictionary() {
     return dictionary;
   }
 
-  /** Closes the previous dictionary. */
-  void replaceDictionary(ValueDecompressor.@Nullable Dictionary replacement) {
-    if (dictionary != null) {
-      dictionary.close();
+  /** The session must have no dictionary. */
+  void setDictionary(ValueDictionary newDictionary, DictionaryLimit limit) {
+    dictionary = newDictionary;
+    dictionaryRelease = limit.addDictionary();
+  }
+
+  void dropDictionary() {
+    if (dictionaryRelease != null) {
+      dictionaryRelease.run();
     }
-    dictionary = replacement;
+    dictionary = null;
+    dictionaryRelease = null;
   }
 
   /** Sends a {@link RoutingNotice} if {@code isUnsuitable} differs from the previous one. */

@@ -83,7 +83,7 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
               + (name == null ? "" : " and no such user"));
     }
     if (!principal.getName().equals(session.getPrincipal().getName())) {
-      session.replaceDictionary(null); // It holds samples of the previous user's values.
+      session.dropDictionary(); // It holds samples of the previous user's values.
     }
     session.password = password;
     session.caller = session.caller.withPrincipal(principal);

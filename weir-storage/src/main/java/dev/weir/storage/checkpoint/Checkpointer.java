@@ -95,11 +95,12 @@ public final class Checkpointer {
   private final long intervalNanos;
   private Manifest durableManifest;
 
-  /** {@link CommitLog#getAppendedBytes} at the last snapshot; negative for replayed bytes. */
   private boolean isRequested;
 
+  /** {@link CommitLog#getAppendedBytes} at the last snapshot; negative for replayed bytes. */
   private long snapshotLogBytes;
 
+  private long snapshotSavedBytes;
   private long snapshotNanos = System.nanoTime();
   private ExpiryTime expiryTime = ExpiryTime.NONE;
   private @Nullable CompletableFuture<Void> running;
@@ -295,7 +296,9 @@ public final class Checkpointer {
     }
     index.valueLog.closeExpiringSegments(expiryTime.wallMs());
     index.valueLog.flush();
-    long loggedBytes = log.getAppendedBytes() - snapshotLogBytes;
+    long loggedBytes =
+        log.getAppendedBytes() - snapshotLogBytes + log.getSavedBytes() - snapshotSavedBytes;
+    snapshotSavedBytes = log.getSavedBytes();
     snapshotLogBytes = log.getAppendedBytes();
     appendedLogBytes = snapshotLogBytes;
     snapshotNanos = System.nanoTime();

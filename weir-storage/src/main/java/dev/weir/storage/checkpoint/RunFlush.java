@@ -15,6 +15,7 @@ import dev.weir.storage.log.SegmentTable.Segment;
 import dev.weir.storage.run.RunOutput;
 import dev.weir.storage.run.RunScope;
 import dev.weir.storage.run.RunWriter;
+import dev.weir.storage.state.LogDictionaries;
 import dev.weir.storage.state.RecordFormat;
 import dev.weir.storage.state.StoreResources;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -28,6 +29,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -187,7 +189,14 @@ final class RunFlush {
       throws IOException {
     Version version = state.versions().get(0);
     int frameBytes = RecordFormat.getValueFrameBytes(key, version);
-    if (isOverdue() || !pages.tryReadFrame(version.location(), frameBytes, frame)) {
+    ByteBuffer payload =
+        isOverdue() ? null : pages.readPayload(version.location(), frameBytes, frame);
+    byte[] value =
+        payload == null
+            ? null
+            : LogDictionaries.decodeValue(
+                RecordFormat.decodeFrame(payload), version.location(), resources.diskDictionaries);
+    if (value == null) {
       return;
     }
     RunScope scope = RunScope.of(partitionIndex, state);
@@ -199,8 +208,7 @@ final class RunFlush {
                     new RunOutput(
                         resources.files, resources.format, resources.runs, pressure::isUrgent)));
     long earlierBytes = window.output.getSyncedBytes();
-    window.output.writer.addEntry(
-        key, state, frame, frameBytes - version.valueLength(), version.valueLength());
+    window.output.writer.addEntry(key, state, value, 0, value.length);
     window.output.addExpiry(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
     window.references.add(reference);
     window.scope = window.scope == null ? scope : window.scope.merge(scope);

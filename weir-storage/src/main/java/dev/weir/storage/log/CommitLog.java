@@ -30,6 +30,7 @@ public final class CommitLog {
   private SegmentAppender appender;
   private int recordCount;
   private long appendedBytes;
+  private long savedBytes;
   private long earliestFlushNanos;
   private boolean isPaced;
   private boolean isFlushQueued;
@@ -115,6 +116,21 @@ public final class CommitLog {
   /** Records how much of the log since the previous checkpoint a checkpoint has moved to runs. */
   public void recordFlush(long flushedBytes, long loggedBytes) {
     stagingPolicy.recordFlush(flushedBytes, loggedBytes);
+  }
+
+  /** Counts the bytes by which the next frame is shorter than that of the uncompressed value. */
+  public void recordSavedBytes(int byteCount) {
+    savedBytes += byteCount;
+    stagingPolicy.recordSavedBytes(byteCount);
+  }
+
+  /** Returns the sum of {@link #recordSavedBytes}. */
+  public long getSavedBytes() {
+    return savedBytes;
+  }
+
+  public int getSegmentId() {
+    return appender.getSegmentId();
   }
 
   public long appendFrame(byte[] head, int headBytes, byte[] tail) {

@@ -30,6 +30,17 @@ public record FrameFormat(long salt) {
     return (long) (crc ^ mask) << 32 | payloadBytes;
   }
 
+  /**
+   * Returns the size of the frame whose header is at {@code index}, or {@code maxBytes} if the
+   * header gives no size up to that.
+   */
+  public static int getFrameBytes(byte[] source, int index, int maxBytes) {
+    int payloadBytes = ByteBuffer.wrap(source).getInt(index + Integer.BYTES);
+    return payloadBytes > 0 && payloadBytes < maxBytes - FRAME_HEADER_BYTES
+        ? FRAME_HEADER_BYTES + payloadBytes
+        : maxBytes;
+  }
+
   /** Returns whether the remaining bytes of {@code frame} are the frame of {@code address}. */
   public boolean isValid(long address, ByteBuffer frame) {
     int payloadBytes = frame.remaining() - FRAME_HEADER_BYTES;

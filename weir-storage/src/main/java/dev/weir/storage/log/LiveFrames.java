@@ -10,14 +10,13 @@ import java.util.BitSet;
  * <p>Invariant: every live frame starts in a live granule. A dead frame may too.
  */
 public final class LiveFrames {
-  /** Two frames of at least this size never start in one granule. */
   public static final int GRANULE_BYTES = 256;
 
   public static final int NO_OFFSET = -1;
 
   private BitSet granules = new BitSet();
 
-  /** Granules in which a smaller frame starts. They stay live. */
+  /** Granules in which two live frames have started. They stay live. */
   private BitSet sharedGranules = new BitSet();
 
   /** By block: the bytes from the start of its first value frame to its end, or 0. */
@@ -30,12 +29,12 @@ public final class LiveFrames {
 
   private int deadCount;
 
-  void addFrame(int offset, int frameBytes) {
+  void addFrame(int offset) {
     clearDeadGranules();
-    granules.set(offset / GRANULE_BYTES);
-    if (frameBytes < GRANULE_BYTES) {
+    if (granules.get(offset / GRANULE_BYTES)) {
       sharedGranules.set(offset / GRANULE_BYTES);
     }
+    granules.set(offset / GRANULE_BYTES);
     int block = offset / Addresses.BLOCK_BYTES;
     tailBytesByBlock = CharArrays.grow(tailBytesByBlock, block + 1);
     int tailBytes = Addresses.BLOCK_BYTES - offset % Addresses.BLOCK_BYTES;

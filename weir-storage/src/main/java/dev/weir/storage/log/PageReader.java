@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads frames in any order from whole pages: those borrowed from the {@link PageCache}, and others
@@ -59,12 +60,27 @@ public final class PageReader {
   }
 
   /**
-   * Copies a frame to the start of {@code target}; returns false if it is unavailable or invalid.
+   * Returns the payload of a frame of at most {@code maxFrameBytes}, within {@code target}, or null
+   * if it is unavailable or invalid.
    */
-  public boolean tryReadFrame(long address, int frameBytes, byte[] target) throws IOException {
-    for (int copied = 0; copied < frameBytes; ) {
+  public @Nullable ByteBuffer readPayload(long address, int maxFrameBytes, byte[] target)
+      throws IOException {
+    if (!tryCopyBytes(address, 0, FrameFormat.FRAME_HEADER_BYTES, target)) {
+      return null;
+    }
+    int frameBytes = FrameFormat.getFrameBytes(target, 0, maxFrameBytes);
+    ByteBuffer frame = ByteBuffer.wrap(target, 0, frameBytes);
+    return tryCopyBytes(address, FrameFormat.FRAME_HEADER_BYTES, frameBytes, target)
+            && format.isValid(address, frame)
+        ? frame.position(FrameFormat.FRAME_HEADER_BYTES)
+        : null;
+  }
+
+  private boolean tryCopyBytes(long address, int startIndex, int endIndex, byte[] target)
+      throws IOException {
+    for (int copied = startIndex; copied < endIndex; ) {
       int pageOffset = (int) ((address + copied) & (pageBytes - 1));
-      int length = Math.min(frameBytes - copied, pageBytes - pageOffset);
+      int length = Math.min(endIndex - copied, pageBytes - pageOffset);
       ByteBuffer page = getPage(address + copied - pageOffset);
       if (page.limit() < pageOffset + length) {
         return false;
@@ -72,7 +88,7 @@ public final class PageReader {
       page.get(pageOffset, target, copied, length);
       copied += length;
     }
-    return format.isValid(address, ByteBuffer.wrap(target, 0, frameBytes));
+    return true;
   }
 
   private ByteBuffer getPage(long address) throws IOException {

@@ -123,7 +123,7 @@ public final class SegmentTable {
     Usage usage = usages.get(Addresses.getSegmentId(address));
     usage.liveBytes += frameBytes;
     if (usage.liveFrames != null) {
-      usage.liveFrames.addFrame(Addresses.getOffset(address), frameBytes);
+      usage.liveFrames.addFrame(Addresses.getOffset(address));
     }
     usage.expiry = usage.expiry.merge(ExpiryRange.of(version, ExpiryRange.NO_UPTIME));
   }

@@ -11,7 +11,8 @@ import java.util.Arrays;
  * and the padding of small commits, which would stay until the segment expires.
  *
  * <p>A value that the next checkpoint will flush to a run needs no other copy, so it stays whatever
- * its class. The previous checkpoint predicts that flush. Event loop only.
+ * its class. The previous checkpoint predicts that flush. All fractions are of uncompressed bytes.
+ * Event loop only.
  */
 final class StagingPolicy {
   /** Four times the log rate of a node at the fleet's rate. */
@@ -28,6 +29,7 @@ final class StagingPolicy {
   private boolean isBusy;
   private boolean expectsFlush;
   private long segmentStartMs;
+  private long segmentSavedBytes;
 
   StagingPolicy(long nowMs) {
     segmentStartMs = nowMs;
@@ -40,6 +42,10 @@ final class StagingPolicy {
     return lifetimeClass != retainedClass && !(isRunCandidate && expectsFlush);
   }
 
+  void recordSavedBytes(int byteCount) {
+    segmentSavedBytes += byteCount;
+  }
+
   void recordFlush(long flushedBytes, long loggedBytes) {
     expectsFlush = flushedBytes > MIN_FLUSHED_FRACTION * loggedBytes;
   }
@@ -49,11 +55,13 @@ final class StagingPolicy {
     retainedClass = ValueLog.UNLIMITED_LIFETIME_CLASS;
     isBusy = closedSegmentBytes >= (nowMs - segmentStartMs) * BUSY_BYTES_PER_MS;
     for (int lifetimeClass = 0; lifetimeClass < valueBytesByClass.length; lifetimeClass++) {
-      if (valueBytesByClass[lifetimeClass] >= MIN_RETAINED_FRACTION * closedSegmentBytes) {
+      if (valueBytesByClass[lifetimeClass]
+          >= MIN_RETAINED_FRACTION * (closedSegmentBytes + segmentSavedBytes)) {
         retainedClass = lifetimeClass;
       }
     }
     Arrays.fill(valueBytesByClass, 0);
+    segmentSavedBytes = 0;
     segmentStartMs = nowMs;
   }
 

@@ -205,7 +205,10 @@ public final class SegmentCleaner {
     if (live != null) {
       diskSpace.chargeBytes(RecordFormat.getValueFrameBytes(stored.owner().key(), live));
       index.relocateValue(
-          stored.owner(), state, live.withValue(stored.value()), checkpointer.getExpiryTime());
+          stored.owner(),
+          state,
+          live.withValue(stored.value().get()),
+          checkpointer.getExpiryTime());
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.weir.storage.maintenance;
 
+import dev.weir.protocol.direct.CompressedValue;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.LiveFrames;
 import dev.weir.storage.log.SegmentReader;
+import dev.weir.storage.state.LogDictionaries;
 import dev.weir.storage.state.RecordFormat;
 import dev.weir.storage.state.RecordFormat.Frame;
 import dev.weir.storage.state.StoreResources;
@@ -15,12 +17,13 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one segment after another, in slices. One slice at a time. */
 public final class SegmentScan {
-  /** A value frame that the index may refer to. */
-  public record StoredValue(PartitionKey owner, long address, byte[] value) {}
+  /** A value frame that the index may refer to. Most are dead, so they are decompressed lazily. */
+  public record StoredValue(PartitionKey owner, long address, Supplier<byte[]> value) {}
 
   /**
    * A part of a segment.
@@ -79,7 +82,10 @@ public final class SegmentScan {
   }
 
   private boolean isSelectedValue(ByteBuffer payload) {
-    return payload.get(0) == (includesHistory ? RecordFormat.HISTORY_VALUE : RecordFormat.VALUE);
+    byte type = payload.get(0);
+    return includesHistory
+        ? type == RecordFormat.HISTORY_VALUE || type == RecordFormat.COMPRESSED_HISTORY_VALUE
+        : type == RecordFormat.VALUE || type == RecordFormat.COMPRESSED_VALUE;
   }
 
   /** Reads about {@code maxBytes}. A failure restarts the segment. */
@@ -144,7 +150,7 @@ public final class SegmentScan {
       } else if (needsValues
           && (isSelectedValue(payload)
               || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))) {
-        values.add(decodeValue(payload, reader.getFrameAddress()));
+        addValue(values, payload, reader.getFrameAddress());
       }
     }
     return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, verifiedBytes);
@@ -169,7 +175,7 @@ public final class SegmentScan {
           reader.getOffset() < nextOffset && (payload = reader.nextFrame()) != null; ) {
         if (isSelectedValue(payload)
             && Addresses.getOffset(reader.getFrameAddress()) >= granuleOffset) {
-          values.add(decodeValue(payload, reader.getFrameAddress()));
+          addValue(values, payload, reader.getFrameAddress());
         }
       }
       byteCount +=
@@ -190,8 +196,19 @@ public final class SegmentScan {
     return lastOffset + Addresses.BLOCK_BYTES;
   }
 
-  private static StoredValue decodeValue(ByteBuffer payload, long address) {
+  /** Omits a value whose dictionary is corrupt, as the reader omits a corrupt frame. */
+  private void addValue(List<StoredValue> values, ByteBuffer payload, long address)
+      throws IOException {
     Frame frame = RecordFormat.decodeFrame(payload);
-    return new StoredValue(frame.owner(), address, frame.copyBody());
+    if (RecordFormat.isCompressedValue(frame.type())) {
+      CompressedValue value =
+          LogDictionaries.decodeCompressedValue(frame, address, resources.diskDictionaries);
+      if (value != null) {
+        values.add(new StoredValue(frame.owner(), address, value::decompress));
+      }
+    } else {
+      byte[] value = frame.copyBody();
+      values.add(new StoredValue(frame.owner(), address, () -> value));
+    }
   }
 }

@@ -15,6 +15,7 @@ import dev.weir.storage.run.StoredRun;
 import dev.weir.storage.state.DataLossTracker;
 import dev.weir.storage.state.FrameRead;
 import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.LogDictionaries;
 import dev.weir.storage.state.RecordFormat;
 import dev.weir.storage.state.StorageSettings;
 import dev.weir.storage.state.StoreResources;
@@ -56,6 +57,7 @@ public final class ValueReader {
   private static final int HOT_FRAME_DIVISOR = 8;
 
   private final HotFrameCache hotFrames;
+  private final LogDictionaries.Source cachedDictionaries;
   private final StoreResources resources;
   private final KeyIndex index;
   private final LargeStateReads largeStateReads;
@@ -75,6 +77,7 @@ public final class ValueReader {
     this.index = index;
     this.largeStateReads = new LargeStateReads(resources.loop);
     this.dataLoss = dataLoss;
+    cachedDictionaries = resources.dictionaries.createMemorySource(resources.pages);
     long cacheBytes = resources.settings.get(StorageSettings.VALUE_CACHE_MIB) << 20;
     hotFrames =
         new HotFrameCache(
@@ -245,7 +248,7 @@ public final class ValueReader {
     for (FrameRead read : reads) {
       if (read.sortedRun != null) {
         runReads.add(read);
-      } else if (read.missingBytes > 0) {
+      } else if (read.needsDisk()) {
         diskReads.add(read);
       }
     }
@@ -263,7 +266,9 @@ public final class ValueReader {
               part,
               states,
               purpose,
-              () -> FrameRead.readFrames(part, resources.files, resources.format)));
+              () ->
+                  FrameRead.readFrames(
+                      part, resources.files, resources.format, resources.diskDictionaries)));
     }
     for (List<FrameRead> part : splitRunReads(runReads, framesPerTask)) {
       tasks.add(
@@ -338,11 +343,10 @@ public final class ValueReader {
     if (hotFrame != null) {
       read.frame = hotFrame;
     } else {
-      read.frame = new byte[RecordFormat.getValueFrameBytes(read.owner.key(), read.version)];
-      read.missingBytes = resources.pages.copyCachedBytes(read.getAddress(), read.frame);
+      read.copyCachedBytes(resources.pages, read.getAddress());
     }
     if (read.missingBytes == 0) {
-      read.verifyFrame(resources.format);
+      read.verifyCachedFrame(resources.format, read.getAddress(), cachedDictionaries);
     }
   }
 
@@ -353,10 +357,12 @@ public final class ValueReader {
       return null;
     }
 
-    byte[] frame = new byte[RecordFormat.getValueFrameBytes(read.owner.key(), read.version)];
-    return resources.pages.copyCachedBytes(address, frame) == 0
-        ? read.extractValue(resources.format, address, frame)
-        : null;
+    var logRead = new FrameRead(read.keyIndex, read.owner, read.version);
+    logRead.copyCachedBytes(resources.pages, address);
+    if (logRead.missingBytes == 0) {
+      logRead.verifyCachedFrame(resources.format, address, cachedDictionaries);
+    }
+    return logRead.value;
   }
 
   private CompletableFuture<Optional<List<KeyState>>> attachValues(

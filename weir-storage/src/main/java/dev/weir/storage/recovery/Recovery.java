@@ -28,6 +28,7 @@ import dev.weir.storage.run.StoredRun;
 import dev.weir.storage.state.DataLossTracker;
 import dev.weir.storage.state.ImportRecord;
 import dev.weir.storage.state.KeyIndex;
+import dev.weir.storage.state.LogDictionaries;
 import dev.weir.storage.state.RecordFormat;
 import dev.weir.storage.state.RecordFormat.Frame;
 import dev.weir.storage.state.StoreResources;
@@ -84,6 +85,7 @@ public final class Recovery {
   /** The start and end addresses of the current commit's unreadable parts. */
   private final NavigableMap<Long, Long> damagedRanges = new TreeMap<>();
 
+  private final LongSet corruptDictionaryAddresses = new LongOpenHashSet();
   private final LongSet unmergedAddresses;
   private final long firstUnlistedSequence;
   private final RefusalScan refusals = new RefusalScan();
@@ -356,8 +358,11 @@ public final class Recovery {
     switch (frame.type()) {
       case RecordFormat.VALUE,
           RecordFormat.HISTORY_VALUE,
+          RecordFormat.DICTIONARY,
           RecordFormat.SYNC,
           RecordFormat.REFUSAL -> {}
+      case RecordFormat.COMPRESSED_VALUE, RecordFormat.COMPRESSED_HISTORY_VALUE ->
+          checkDictionary(frame, address);
       case RecordFormat.STAGED_VALUE -> stageValue(frame, address);
       case RecordFormat.DELTA,
           RecordFormat.FIRST_DELTA,
@@ -424,6 +429,25 @@ public final class Recovery {
               "unknown log record: type=%d, segmentId=%d"
                   .formatted(frame.type(), Addresses.getSegmentId(address)));
     }
+  }
+
+  /** A value is damaged if its dictionary is. */
+  private void checkDictionary(Frame frame, long address) throws IOException {
+    long dictionaryAddress = LogDictionaries.getDictionaryAddress(frame, address);
+    if (!corruptDictionaryAddresses.contains(dictionaryAddress)) {
+      if (LogDictionaries.decodeCompressedValue(frame, address, resources.diskDictionaries)
+          != null) {
+        return;
+      }
+      corruptDictionaryAddresses.add(dictionaryAddress);
+      // Within this commit, the next commit's sequence tells a torn tail from a loss.
+      if (damagedRanges.isEmpty() || dictionaryAddress < damagedRanges.firstKey()) {
+        LOG.error("a dictionary is corrupt: segmentId={}", Addresses.getSegmentId(address));
+        dataLoss.recordLoss();
+        dataLoss.damagedSegmentIds.add(Addresses.getSegmentId(address));
+      }
+    }
+    damagedRanges.put(address, address + 1);
   }
 
   private void convertFormat1Merge(

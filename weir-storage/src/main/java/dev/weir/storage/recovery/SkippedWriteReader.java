@@ -253,11 +253,12 @@ final class SkippedWriteReader implements AutoCloseable {
   /** A value segment that has not grown since the replay's checkpoint is not retained. */
   private byte @Nullable [] readValue(PartitionKey key, Version version) throws IOException {
     var read = new FrameRead(0, key, version);
-    read.missingBytes = RecordFormat.getValueFrameBytes(key.key(), version);
-    read.frame = new byte[read.missingBytes];
+    read.prepareDiskRead();
     boolean isRetained =
         retained.getInitialSegmentIds().contains(Addresses.getSegmentId(version.location()));
-    FrameRead.readFrames(List.of(read), isRetained ? retained : resources.files, resources.format);
+    SegmentFiles files = isRetained ? retained : resources.files;
+    FrameRead.readFrames(
+        List.of(read), files, resources.format, resources.dictionaries.createDiskSource(files));
     return read.value;
   }
 }

@@ -287,7 +287,8 @@ public final class DiskSpace {
 
   private long computeUnitBytes() {
     return resources.segments.listSegments().stream()
-        .mapToLong(Segment::liveBytes)
+        // The cleaner skips a segment whose decompressed values exceed its file.
+        .mapToLong(segment -> Math.min(segment.liveBytes(), segment.fileBytes()))
         .reduce(minUnitBytes, Math::max);
   }
 

@@ -1,9 +1,11 @@
 package dev.weir.storage.state;
 
 import dev.weir.core.version.Version;
+import dev.weir.protocol.direct.ValueCompressor;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.FrameFormat;
+import dev.weir.storage.log.PageCache;
 import dev.weir.storage.log.SegmentFiles;
 import dev.weir.storage.run.BlockSource;
 import dev.weir.storage.run.LostEntriesException;
@@ -12,6 +14,7 @@ import dev.weir.storage.run.RunLocations;
 import dev.weir.storage.run.RunValueReader;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
@@ -44,6 +47,9 @@ public final class FrameRead {
   /** The length of the prefix of {@link #frame} that comes from disk. */
   public int missingBytes;
 
+  /** {@link #frame} has the size for an uncompressed value, and its header is still unknown. */
+  private boolean mayBeShorter;
+
   /** Null unless the frame has passed {@link #verifyFrame}. */
   public byte @Nullable [] value;
 
@@ -61,21 +67,60 @@ public final class FrameRead {
     return getAddress() + missingBytes;
   }
 
-  /**
-   * Returns the value in {@code content}, or null unless that is this key's frame at {@code
-   * address}.
-   */
-  public byte @Nullable [] extractValue(FrameFormat format, long address, byte[] content) {
-    return format.isValid(address, ByteBuffer.wrap(content))
-            && RecordFormat.hasKey(content, owner.key())
-        ? Arrays.copyOfRange(content, content.length - version.valueLength(), content.length)
-        : null;
+  /** Returns whether the frame or its dictionary must come from {@link #readFrames}. */
+  public boolean needsDisk() {
+    return value == null && frame.length > 0;
   }
 
-  public void verifyFrame(FrameFormat format) {
-    value = extractValue(format, getAddress(), frame);
-    if (!retainsFrame) {
+  /** Makes {@link #readFrames} read the whole frame. */
+  public void prepareDiskRead() {
+    frame = new byte[RecordFormat.getValueFrameBytes(owner.key(), version)];
+    missingBytes = frame.length;
+    mayBeShorter =
+        Addresses.isLogSegment(Addresses.getSegmentId(getAddress()))
+            && version.valueLength() <= ValueCompressor.MAX_VALUE_BYTES;
+  }
+
+  /** Copies what {@code pages} hold of this key's frame at {@code address}. Event loop only. */
+  public void copyCachedBytes(PageCache pages, long address) {
+    byte[] header = new byte[FrameFormat.FRAME_HEADER_BYTES];
+    if (pages.copyCachedBytes(address, header) > 0) {
+      prepareDiskRead(); // A commit keeps all its pages until it is durable.
+    } else {
+      int maxBytes = RecordFormat.getValueFrameBytes(owner.key(), version);
+      frame = new byte[FrameFormat.getFrameBytes(header, 0, maxBytes)];
+      missingBytes = pages.copyCachedBytes(address, frame);
+    }
+  }
+
+  /**
+   * Sets {@link #value} if {@link #frame} is this key's frame at {@code address}. It keeps a frame
+   * whose dictionary {@code dictionaries} lacks.
+   */
+  private void verifyFrame(FrameFormat format, long address, LogDictionaries.Source dictionaries)
+      throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(frame);
+    RecordFormat.Frame decoded =
+        format.isValid(address, content)
+            ? RecordFormat.decodeFrame(content.position(FrameFormat.FRAME_HEADER_BYTES))
+            : null;
+    if (decoded == null || !decoded.owner().key().equals(owner.key())) {
       frame = NO_FRAME;
+      return;
+    }
+    value = LogDictionaries.decodeValue(decoded, address, dictionaries);
+    if (value != null && !retainsFrame) {
+      frame = NO_FRAME;
+    }
+  }
+
+  /** As {@link #verifyFrame}, with a source that does not block. */
+  public void verifyCachedFrame(
+      FrameFormat format, long address, LogDictionaries.Source dictionaries) {
+    try {
+      verifyFrame(format, address, dictionaries);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -97,47 +142,68 @@ public final class FrameRead {
   }
 
   /** Reads and verifies {@code reads}, which are sorted by address. Blocks. */
-  public static void readFrames(List<FrameRead> reads, SegmentFiles files, FrameFormat format)
+  public static void readFrames(
+      List<FrameRead> reads,
+      SegmentFiles files,
+      FrameFormat format,
+      LogDictionaries.Source dictionaries)
       throws IOException {
-    for (int first = 0, end = 1; first < reads.size(); first = end++) {
-      while (end < reads.size()
-          && reads.get(end).getAddress() - reads.get(end - 1).getMissingEnd() <= MAX_GAP_BYTES
-          && reads.get(end).getMissingEnd() - reads.get(first).getAddress() <= MAX_RUN_BYTES) {
+    List<FrameRead> missing = reads.stream().filter(read -> read.missingBytes > 0).toList();
+    for (int first = 0, end = 1; first < missing.size(); first = end++) {
+      while (end < missing.size()
+          && missing.get(end).getAddress() - missing.get(end - 1).getMissingEnd() <= MAX_GAP_BYTES
+          && missing.get(end).getMissingEnd() - missing.get(first).getAddress() <= MAX_RUN_BYTES) {
         end++;
       }
-      readRun(reads.subList(first, end), files);
+      readRun(missing.subList(first, end), files);
     }
-    reads.forEach(read -> read.verifyFrame(format));
+    for (FrameRead read : reads) {
+      read.verifyFrame(format, read.getAddress(), dictionaries);
+    }
   }
 
   private static void readRun(List<FrameRead> run, SegmentFiles files) throws IOException {
-    if (run.size() > 1) {
-      long address = run.get(0).getAddress();
-      byte[] bytes = new byte[(int) (run.get(run.size() - 1).getMissingEnd() - address)];
-      if (tryReadBytes(files, address, bytes, bytes.length)) {
-        for (FrameRead read : run) {
-          System.arraycopy(
-              bytes, (int) (read.getAddress() - address), read.frame, 0, read.missingBytes);
-        }
-        return;
-      }
-    }
-    // A truncated segment may still hold the first frames of a run.
+    FrameRead last = run.get(run.size() - 1);
+    long address = run.get(0).getAddress();
+    int lastIndex = (int) (last.getAddress() - address);
+    int maxBytes = lastIndex + last.missingBytes;
+    // A frame that may be compressed can end with the file, before maxBytes.
+    int minBytes = last.mayBeShorter ? lastIndex + FrameFormat.FRAME_HEADER_BYTES : maxBytes;
+    byte[] bytes = run.size() == 1 ? last.frame : new byte[maxBytes];
+    int byteCount = tryReadBytes(files, address, bytes, minBytes, maxBytes);
     for (FrameRead read : run) {
-      if (!tryReadBytes(files, read.getAddress(), read.frame, read.missingBytes)) {
+      if (byteCount > 0) {
+        read.copyDiskBytes(files, bytes, (int) (read.getAddress() - address), byteCount);
+      } else if (run.size() > 1) {
+        readRun(List.of(read), files); // A truncated segment may still hold the first frames.
+      } else {
         Arrays.fill(read.frame, (byte) 0);
       }
     }
   }
 
-  /** Returns false if the segment was freed during the read, or is truncated. */
-  private static boolean tryReadBytes(SegmentFiles files, long address, byte[] target, int length)
+  /** The frame starts at {@code index} of {@code bytes}, which are valid up to {@code endIndex}. */
+  private void copyDiskBytes(SegmentFiles files, byte[] bytes, int index, int endIndex)
+      throws IOException {
+    if (mayBeShorter) {
+      missingBytes = FrameFormat.getFrameBytes(bytes, index, frame.length);
+      frame = missingBytes == frame.length ? frame : new byte[missingBytes];
+    }
+    if (index + missingBytes <= endIndex) {
+      System.arraycopy(bytes, index, frame, 0, missingBytes);
+    } else if (tryReadBytes(files, getAddress(), frame, missingBytes, missingBytes) == 0) {
+      Arrays.fill(frame, (byte) 0);
+    }
+  }
+
+  /** As {@link SegmentFiles#readBytes}; returns 0 if the segment was freed or is truncated. */
+  static int tryReadBytes(
+      SegmentFiles files, long address, byte[] target, int minBytes, int maxBytes)
       throws IOException {
     try {
-      files.readBytes(address, target, length);
-      return true;
+      return files.readBytes(address, target, minBytes, maxBytes);
     } catch (NoSuchFileException | ClosedChannelException | EOFException e) {
-      return false;
+      return 0;
     }
   }
 }

@@ -5,15 +5,17 @@ import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.direct.CompressedValue;
+import dev.weir.protocol.direct.ValueDictionary;
 import dev.weir.storage.index.PartitionKey;
 import dev.weir.storage.index.StateEncoder;
+import dev.weir.storage.log.Addresses;
 import dev.weir.storage.log.CommitLog;
 import dev.weir.storage.log.FrameFormat;
 import dev.weir.storage.log.ValueLog;
 import dev.weir.storage.run.RunWriter;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -24,6 +26,9 @@ import java.util.Objects;
  * VALUE          body = the value
  * STAGED_VALUE   body = a value that the index finds in a value segment instead
  * HISTORY_VALUE  a VALUE that a flush has probably moved to a run
+ * COMPRESSED_VALUE, COMPRESSED_HISTORY_VALUE  as those, but shorter. body = dictionaryOffset:i32
+ *                dictionaryBytes:u16 plainBytes:u16, and the bytes of a {@link CompressedValue}
+ * DICTIONARY     no key; body = a dictionary of later values in this segment
  * DELTA          body = a key state whose locations are the value frames just before it,
  *                or in value segments
  * FIRST_DELTA    a DELTA of a key that was in neither the cache nor the database
@@ -56,8 +61,16 @@ public final class RecordFormat {
   public static final byte DELTA = 14;
   public static final byte FIRST_DELTA = 15;
   public static final byte UNDECIDED_WRITE = 16;
+  public static final byte DICTIONARY = 17;
+  public static final byte COMPRESSED_VALUE = 18;
+  public static final byte COMPRESSED_HISTORY_VALUE = 19;
 
   private static final int FIXED_HEAD_BYTES = 5;
+
+  /** What precedes the body in a frame without a key. */
+  static final int KEYLESS_HEAD_BYTES = FrameFormat.FRAME_HEADER_BYTES + FIXED_HEAD_BYTES;
+
+  private static final int COMPRESSED_BODY_HEAD_BYTES = 8;
   private static final int ESTIMATED_METADATA_BYTES = 256;
   private static final byte[] NO_BYTES = {};
 
@@ -72,24 +85,28 @@ public final class RecordFormat {
 
   private final ByteBuf head = Wire.createBuffer(256);
   private final StateEncoder stateEncoder;
+  private final LogDictionaries dictionaries;
+  private final SegmentDictionaries segmentDictionaries = new SegmentDictionaries();
   private long lastDeltaAddress;
 
-  RecordFormat(StateEncoder stateEncoder) {
+  RecordFormat(StateEncoder stateEncoder, LogDictionaries dictionaries) {
     this.stateEncoder = stateEncoder;
+    this.dictionaries = dictionaries;
   }
 
+  public static boolean isCompressedValue(byte type) {
+    return type == COMPRESSED_VALUE || type == COMPRESSED_HISTORY_VALUE;
+  }
+
+  /**
+   * Returns the size of the value's uncompressed frame. The accounts of space use it for a
+   * compressed frame too, because that is what a copy takes.
+   */
   public static int getValueFrameBytes(Key key, Version version) {
     return FrameFormat.FRAME_HEADER_BYTES
         + FIXED_HEAD_BYTES
         + key.getBytes().length
         + version.valueLength();
-  }
-
-  /** Returns whether {@code frame}, which has its header, belongs to {@code key}. */
-  static boolean hasKey(byte[] frame, Key key) {
-    int start = FrameFormat.FRAME_HEADER_BYTES + FIXED_HEAD_BYTES;
-    byte[] keyBytes = key.getBytes();
-    return Arrays.equals(frame, start, start + keyBytes.length, keyBytes, 0, keyBytes.length);
   }
 
   /** Returns whether a payload can start with the remaining bytes of {@code prefix}. */
@@ -99,7 +116,7 @@ public final class RecordFormat {
     }
     byte type = prefix.get();
     int keyBytes = prefix.getChar(prefix.position() + Character.BYTES);
-    return type >= VALUE && type <= UNDECIDED_WRITE && keyBytes <= Limits.MAX_KEY_BYTES;
+    return type >= VALUE && type <= COMPRESSED_HISTORY_VALUE && keyBytes <= Limits.MAX_KEY_BYTES;
   }
 
   public static Frame decodeFrame(ByteBuffer payload) {
@@ -122,8 +139,8 @@ public final class RecordFormat {
   public static long getLoadedBytes(KeyState delta) {
     long loadedBytes = 0;
     for (int i = 0; i < delta.versions().size(); i++) {
-      byte[] value = delta.versions().get(i).value();
-      loadedBytes += value == null ? 0 : value.length;
+      Version version = delta.versions().get(i);
+      loadedBytes += version.hasLoadedValue() ? version.valueLength() : 0;
     }
     return loadedBytes;
   }
@@ -136,26 +153,61 @@ public final class RecordFormat {
       CommitLog log, int partitionIndex, Key key, KeyState delta, byte type) {
     log.beginRecord(getLoadedBytes(delta) + 2L * key.getBytes().length + ESTIMATED_METADATA_BYTES);
     boolean isRunCandidate = type == FIRST_DELTA && RunWriter.isEligible(key, delta);
-    byte valueType = isRunCandidate ? HISTORY_VALUE : VALUE;
     KeyState located =
         delta.mapVersions(
-            version -> {
-              if (version.kind() != Version.Kind.VALUE
-                  || (version.value() == null && version.location() != 0)) {
-                return version;
-              }
-              byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
-              boolean isStaged =
-                  log.stageValue(version.expiresAtMs(), value.length, isRunCandidate);
-              encodeHead(isStaged ? STAGED_VALUE : valueType, partitionIndex, key.getBytes());
-              long address = log.appendFrame(head.array(), head.writerIndex(), value);
-              return version.withPayload(value.length, isStaged ? value : null, address);
-            });
+            version ->
+                version.kind() != Version.Kind.VALUE
+                        || (!version.hasLoadedValue() && version.location() != 0)
+                    ? version
+                    : appendLogValue(log, partitionIndex, key, version, isRunCandidate));
     ByteBuf body = stateEncoder.encodeState(located);
     encodeHead(type, partitionIndex, key.getBytes())
         .writeBytes(body.array(), 0, body.writerIndex());
     lastDeltaAddress = log.appendFrame(head.array(), head.writerIndex(), NO_BYTES);
     return located;
+  }
+
+  private Version appendLogValue(
+      CommitLog log, int partitionIndex, Key key, Version version, boolean isRunCandidate) {
+    boolean isStaged = log.stageValue(version.expiresAtMs(), version.valueLength(), isRunCandidate);
+    CompressedValue compressed = isStaged ? null : version.compressedValue();
+    long dictionaryAddress = compressed == null ? 0 : appendDictionaryIfDue(log, compressed);
+    if (compressed != null && dictionaryAddress != 0) {
+      byte type = isRunCandidate ? COMPRESSED_HISTORY_VALUE : COMPRESSED_VALUE;
+      encodeHead(type, partitionIndex, key.getBytes())
+          .writeInt(Addresses.getOffset(dictionaryAddress))
+          .writeShort(compressed.getDictionary().getBytes().length)
+          .writeShort(compressed.getPlainLength());
+      log.recordSavedBytes(computeSavedBytes(compressed));
+      return version.withLocation(
+          log.appendFrame(head.array(), head.writerIndex(), compressed.getBytes()));
+    }
+
+    byte[] value = Objects.requireNonNull(version.value(), "value is not loaded");
+    byte type = isRunCandidate ? HISTORY_VALUE : VALUE;
+    encodeHead(isStaged ? STAGED_VALUE : type, partitionIndex, key.getBytes());
+    long address = log.appendFrame(head.array(), head.writerIndex(), value);
+    return version.withPayload(value.length, isStaged ? value : null, address);
+  }
+
+  private static int computeSavedBytes(CompressedValue value) {
+    return value.getPlainLength() - COMPRESSED_BODY_HEAD_BYTES - value.getBytes().length;
+  }
+
+  /** Returns the address of the dictionary in the open segment, or 0 to log the plain value. */
+  private long appendDictionaryIfDue(CommitLog log, CompressedValue value) {
+    ValueDictionary dictionary = value.getDictionary();
+    SegmentDictionaries.Usage usage =
+        segmentDictionaries.recordValue(log.getSegmentId(), dictionary, value.getPlainLength());
+    if (usage == null || computeSavedBytes(value) <= 0) {
+      return 0;
+    }
+    if (usage.address == 0) {
+      encodeHead(DICTIONARY, 0, NO_BYTES);
+      usage.address = log.appendFrame(head.array(), head.writerIndex(), dictionary.getBytes());
+      dictionaries.addDictionary(usage.address, dictionary);
+    }
+    return usage.address;
   }
 
   public long getLastDeltaAddress() {

@@ -67,7 +67,12 @@ public final class StoreResources implements AutoCloseable {
   public final CompletionQueue backgroundMailbox;
 
   final StateEncoder stateEncoder = new StateEncoder();
-  public final RecordFormat records = new RecordFormat(stateEncoder);
+  public final RecordFormat records;
+  public final LogDictionaries dictionaries;
+
+  /** Blocks. */
+  public final LogDictionaries.Source diskDictionaries;
+
   public final SegmentFiles files;
   public final ReserveFile reserve;
   public final long reservedBytes;
@@ -163,6 +168,9 @@ public final class StoreResources implements AutoCloseable {
     identity = StoreIdentity.loadOrCreate(directory, !files.getInitialSegmentIds().isEmpty());
     files.openInitialSegments();
     format = new FrameFormat(identity.salt());
+    dictionaries = new LogDictionaries(format);
+    diskDictionaries = dictionaries.createDiskSource(files);
+    records = new RecordFormat(stateEncoder, dictionaries);
     dueFraction = new SplittableRandom(identity.salt()).nextDouble(MIN_DUE_FRACTION, 1);
     int segmentBytes =
         (int)

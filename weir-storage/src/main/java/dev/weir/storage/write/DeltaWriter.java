@@ -117,7 +117,7 @@ public final class DeltaWriter {
         .state()
         .mapVersions(
             version -> {
-              if (version.value() == null) {
+              if (!version.hasLoadedValue()) {
                 return version;
               }
               Version located = Objects.requireNonNull(locatedDelta.findVersion(version.dot()));

@@ -22,7 +22,7 @@ class LiveFramesTest {
     for (int step = 0; step < 4 * FRAME_COUNT; step++) {
       int index = step < FRAME_COUNT ? step : random.nextInt(FRAME_COUNT);
       if (liveOffsets.add(offsets[index])) {
-        frames.addFrame(offsets[index], offsets[index + 1] - offsets[index]);
+        frames.addFrame(offsets[index]);
       } else {
         liveOffsets.remove(offsets[index]);
         frames.removeFrame(offsets[index]);

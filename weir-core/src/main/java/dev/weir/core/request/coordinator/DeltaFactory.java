@@ -17,6 +17,7 @@ import dev.weir.core.version.WriteTime;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.LatestKeyRule;
 import dev.weir.protocol.Limits;
+import dev.weir.protocol.direct.CompressedValue;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaFactory {
   private static final long MAX_TTL_SECONDS = TimeUnit.DAYS.toSeconds(100 * 365);
+  private static final byte[] NO_BYTES = {};
   private static final ContextToken.Decoded NO_CONTEXT =
       new ContextToken.Decoded(VersionVector.EMPTY, true);
 
@@ -58,12 +60,17 @@ final class DeltaFactory {
   }
 
   private static Dot createWriterDot(WriteRequest request) {
-    return DotGenerator.createWriterDot(
-        Objects.requireNonNull(request.writer()),
-        request.epoch(),
-        request.sequence(),
-        request.value(),
-        request.context());
+    byte[] writer = Objects.requireNonNull(request.writer());
+    CompressedValue compressed = request.compressedValue();
+    return compressed == null
+        ? DotGenerator.createWriterDot(
+            writer, request.epoch(), request.sequence(), request.value(), request.context())
+        : DotGenerator.deriveWriterDot(
+            writer,
+            request.epoch(),
+            request.sequence(),
+            compressed.getValueHash(),
+            request.context());
   }
 
   /**
@@ -102,7 +109,7 @@ final class DeltaFactory {
             .putLong(time.stampMs())
             .putLong(replaced.getHash())
             .putLong(request.value() == null ? 0 : getTtlMs(request))
-            .putByteArray(Objects.requireNonNullElse(request.value(), new byte[0]))
+            .putByteArray(Objects.requireNonNullElse(request.value(), NO_BYTES))
             .getAsLong();
     return createDelta(request, replaced, time, generator.generateSingleDot(requestHash));
   }
@@ -129,17 +136,13 @@ final class DeltaFactory {
    * @throws RefusedException if {@code replaced} covers a generated {@code dot}
    */
   KeyState createDelta(WriteRequest request, VersionVector replaced, WriteTime time, Dot dot) {
-
-    byte[] value = request.value();
     long ttlMs = getTtlMs(request);
     boolean hasTtl = ttlMs != Version.NEVER_EXPIRES;
     long expiresAtMs = hasTtl ? time.wallMs() + ttlMs : ttlMs;
     Version version =
-        (value == null
-                ? Version.ofTombstone(dot, time.wallMs())
-                : Version.ofValue(dot, time.wallMs(), expiresAtMs, value))
+        createVersion(request, dot, time.wallMs(), expiresAtMs)
             .withStamp(time.stampMs(), time.horizonMs())
-            .withUnconfirmed(hasTtl && value != null && context.stamps().isUnconfirmed(time));
+            .withUnconfirmed(hasTtl && !request.isDelete() && context.stamps().isUnconfirmed(time));
     if (findRefusal(replaced, version) != null) {
       // This delta is only checked, since the write that the context saw may be lost.
       replaced = VersionVector.EMPTY;
@@ -151,6 +154,18 @@ final class DeltaFactory {
       throw createContextRefusal();
     }
     return delta;
+  }
+
+  private static Version createVersion(
+      WriteRequest request, Dot dot, long wallMs, long expiresAtMs) {
+    CompressedValue compressed = request.compressedValue();
+    if (compressed != null) {
+      return Version.ofValue(dot, wallMs, expiresAtMs, NO_BYTES).withCompressedValue(compressed);
+    }
+    byte[] value = request.value();
+    return value == null
+        ? Version.ofTombstone(dot, wallMs)
+        : Version.ofValue(dot, wallMs, expiresAtMs, value);
   }
 
   /** Returns the refusal of a write whose own context has seen a higher sequence, or else null. */
@@ -175,14 +190,18 @@ final class DeltaFactory {
   }
 
   static void checkLength(String name, byte @Nullable [] bytes, int maxBytes) {
-    if (bytes != null && bytes.length > maxBytes) {
+    checkLength(name, bytes == null ? 0 : bytes.length, maxBytes);
+  }
+
+  private static void checkLength(String name, int byteCount, int maxBytes) {
+    if (byteCount > maxBytes) {
       throw new RefusedException(
-          ErrorCode.TOOLARGE, name + " has " + bytes.length + " bytes; the limit is " + maxBytes);
+          ErrorCode.TOOLARGE, name + " has " + byteCount + " bytes; the limit is " + maxBytes);
     }
   }
 
   static void validateRequest(WriteRequest request) {
-    checkLength("value", request.value(), Limits.MAX_VALUE_BYTES);
+    checkLength("value", request.getValueLength(), Limits.MAX_VALUE_BYTES);
     checkLength("writer", request.writer(), Limits.MAX_WRITER_BYTES);
     if (request.writer() != null && request.sequence() < 0) {
       throw new RefusedException(ErrorCode.ERR, "sequence " + request.sequence() + " is negative");
@@ -195,7 +214,7 @@ final class DeltaFactory {
           ErrorCode.ERR,
           "TTL " + request.ttlSeconds() + " is outside 1.." + MAX_TTL_SECONDS + " seconds");
     }
-    if (request.value() == null && request.writer() == null && request.context() == null) {
+    if (request.isDelete() && request.writer() == null && request.context() == null) {
       throw new RefusedException(
           ErrorCode.ERR, "a delete needs a writer and sequence, a context, or both");
     }
@@ -208,7 +227,7 @@ final class DeltaFactory {
   private static void validateLatestKey(WriteRequest request, byte[] latestKey) {
     checkLength("the LATEST key", latestKey, Limits.MAX_KEY_BYTES);
     String violation =
-        request.value() == null || request.writer() == null || request.context() != null
+        request.isDelete() || request.writer() == null || request.context() != null
             ? "LATEST needs a put with WRITER and SEQ, and without CONTEXT"
             : LatestKeyRule.findViolation(request.key().getBytes(), latestKey);
     if (violation != null) {

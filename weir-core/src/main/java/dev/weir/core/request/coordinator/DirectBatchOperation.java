@@ -65,8 +65,7 @@ final class DirectBatchOperation {
     WriteTime acceptedTime = null;
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
-      byte[] value = entry.request.value();
-      sizeBytes += entry.request.key().getBytes().length + (value == null ? 0 : value.length);
+      sizeBytes += entry.request.key().getBytes().length + entry.request.getValueLength();
       try {
         DeltaFactory.checkLength("key", entry.request.key().getBytes(), Limits.MAX_KEY_BYTES);
         DeltaFactory.validateRequest(entry.request);

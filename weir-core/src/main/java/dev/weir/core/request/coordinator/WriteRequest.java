@@ -1,6 +1,7 @@
 package dev.weir.core.request.coordinator;
 
 import dev.weir.core.version.Key;
+import dev.weir.protocol.direct.CompressedValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasEarlierCopy whether a node may have stored an earlier attempt, for which a refusal must
  *     hold too
  * @param latestKey a second key that gets the value without a TTL, or null
+ * @param compressedValue the value of a direct write, in place of {@code value}
  */
 public record WriteRequest(
     Key key,
@@ -24,7 +26,8 @@ public record WriteRequest(
     byte @Nullable [] context,
     long ttlSeconds,
     boolean hasEarlierCopy,
-    @Nullable Key latestKey) {
+    @Nullable Key latestKey,
+    @Nullable CompressedValue compressedValue) {
   /** The error of a write with a writer whose context has seen a write that no quorum holds. */
   public static final String UNREPLICATED_CONTEXT_MESSAGE =
       "the context has seen a write that is on no quorum of the replicas; read the key again";
@@ -50,6 +53,30 @@ public record WriteRequest(
         /* latestKey= */ null);
   }
 
+  /** A request whose value is not compressed. */
+  public WriteRequest(
+      Key key,
+      byte @Nullable [] value,
+      byte @Nullable [] writer,
+      long epoch,
+      long sequence,
+      byte @Nullable [] context,
+      long ttlSeconds,
+      boolean hasEarlierCopy,
+      @Nullable Key latestKey) {
+    this(
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        hasEarlierCopy,
+        latestKey,
+        /* compressedValue= */ null);
+  }
+
   /** A first attempt in epoch 0. */
   public WriteRequest(
       Key key,
@@ -59,6 +86,24 @@ public record WriteRequest(
       byte @Nullable [] context,
       long ttlSeconds) {
     this(key, value, writer, 0, sequence, context, ttlSeconds);
+  }
+
+  /** Decompresses a {@link #compressedValue}. */
+  @Override
+  public byte @Nullable [] value() {
+    return compressedValue == null ? value : compressedValue.decompress();
+  }
+
+  public boolean isDelete() {
+    return value == null && compressedValue == null;
+  }
+
+  /** Returns 0 for a delete. */
+  public int getValueLength() {
+    if (compressedValue != null) {
+      return compressedValue.getPlainLength();
+    }
+    return value == null ? 0 : value.length;
   }
 
   public WriteRequest withEarlierCopy() {
@@ -71,12 +116,22 @@ public record WriteRequest(
         context,
         ttlSeconds,
         /* hasEarlierCopy= */ true,
-        latestKey);
+        latestKey,
+        compressedValue);
   }
 
   public WriteRequest withLatestKey(@Nullable Key newLatestKey) {
     return new WriteRequest(
-        key, value, writer, epoch, sequence, context, ttlSeconds, hasEarlierCopy, newLatestKey);
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        hasEarlierCopy,
+        newLatestKey,
+        compressedValue);
   }
 
   /** Fails {@code callback} and returns false if every coordinator would refuse this request. */
