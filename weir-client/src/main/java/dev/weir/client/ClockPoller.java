@@ -34,16 +34,7 @@ final class ClockPoller implements OutboundRequest.Encodable {
 
   /** Returns whether the caller must send this request now. */
   boolean tryStartPoll(long nowNanos) {
-    return nowNanos - nextPollNanos >= 0 && tryStart(nowNanos);
-  }
-
-  /** As {@link #tryStartPoll}, at any time while the node serves direct requests. */
-  boolean tryStartProbe(long nowNanos) {
-    return clock.isCurrent(nowNanos) && tryStart(nowNanos);
-  }
-
-  private boolean tryStart(long nowNanos) {
-    if (isPending) {
+    if (isPending || nowNanos - nextPollNanos < 0) {
       return false;
     }
     isPending = true;
@@ -51,8 +42,7 @@ final class ClockPoller implements OutboundRequest.Encodable {
     return true;
   }
 
-  /** Returns whether {@code reply} is a sample. */
-  boolean handleReply(Reply reply, long sentNanos, long nowNanos) {
+  void handleReply(Reply reply, long sentNanos, long nowNanos) {
     isPending = false;
     if (reply instanceof Reply.Array) {
       clock.recordSample(COMMAND.parseReply(reply), sentNanos, nowNanos);
@@ -60,10 +50,9 @@ final class ClockPoller implements OutboundRequest.Encodable {
       boolean isLate = nowNanos - sentNanos > NodeClock.MAX_ROUND_TRIP_NANOS;
       isRefused = isLate && wasPreviousReplyLate;
       wasPreviousReplyLate = isLate;
-      return true;
+    } else {
+      recordRefusal(nowNanos);
     }
-    recordRefusal(nowNanos);
-    return false;
   }
 
   /** Stops the direct requests to this node for at least one interval. */

@@ -141,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ChannelFuture connecting =
         Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
     channel = connecting.channel();
-    batcher = new WriteBatcher(channel, dispatcher.congestion, dispatcher.counters, nowNanos);
+    batcher = new WriteBatcher(channel, inFlight, node.health, dispatcher.flushScheduler, dispatcher.counters, dispatcher.config.maxBatchDelayNanos());
     connecting.addListener(
         result -> {
           if (!result.isSuccess()) {
@@ -167,10 +167,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return isReady() && !(window.isOpen() && unsentOperations.isEmpty());
   }
 
-  /** Requests that congestion holds back do not count, or each batch would cause a PING. */
+  /** A request that waits for its flush does not count, or each batch would cause a PING. */
   boolean isAwaitingReply() {
-    int heldCount = dispatcher.congestion.delaysIdleConnections() ? batcher.getUnflushedCount() : 0;
-    return !isReady() || inFlight.getOldestIndex() < inFlight.getNextIndex() - heldCount;
+    return !isReady() || batcher.isAwaitingReply();
   }
 
   /** Returns whether the node has coordinated nothing for long, while it had this request. */
@@ -202,11 +201,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   boolean wasUsedWithin(long intervalNanos, long nowNanos) {
     return inFlight.getNextIndex() > 0
         && nowNanos - inFlight.getSendNanos(inFlight.getNextIndex() - 1) < intervalNanos;
-  }
-
-  /** A sequential caller does not wait for a batch, unless the loop is congested. */
-  private boolean mayDelayRequest() {
-    return !inFlight.isEmpty() || dispatcher.congestion.delaysIdleConnections();
   }
 
   boolean isReceivingReply() {
@@ -293,8 +287,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     operation.recordCoordinatorSend(nowNanos);
     writeRequest(
         operation,
-        mayDelayRequest() && operation.sentAttemptCount == 1
-            ? Urgency.PREFERRED
+        operation.sentAttemptCount == 1
+            ? Urgency.BATCHED
             : Urgency.IMMEDIATE,
         nowNanos);
     return true;
@@ -346,22 +340,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Asks for a clock sample if one is due, and returns whether the latest is current. */
   boolean refreshClock(long nowNanos) {
     if (!closed && isReady() && clockPoller.tryStartPoll(nowNanos)) {
-      writeRequest(clockPoller, Urgency.IMMEDIATE, nowNanos);
+      boolean isCurrent = clockPoller.clock.isCurrent(nowNanos);
+      writeRequest(clockPoller, isCurrent ? Urgency.BATCHED : Urgency.IMMEDIATE, nowNanos);
     }
     return !closed && !mayHaveMissedHeartbeats() && clockPoller.clock.isCurrent(nowNanos);
   }
 
-  /** Asks for a clock sample ahead of time, to measure the network. Returns whether it did. */
-  boolean trySendProbe(long nowNanos) {
-    boolean isSent = !closed && clockPoller.tryStartProbe(nowNanos);
-    if (isSent) {
-      writeRequest(clockPoller, Urgency.IMMEDIATE, nowNanos);
-    }
-    return isSent;
+  /** Sends the batch now, because the client is closing. */
+  void flushBatch() {
+    batcher.flushBatch();
   }
 
   long getFlushDelayNanos(long nowNanos) {
-    return mayDelayRequest() ? batcher.getDelayNanos(nowNanos) : 0;
+    return batcher.getDelayNanos(nowNanos);
   }
 
   /** Returns the number of unanswered direct reads. */
@@ -378,15 +369,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void sendCopy(DirectAttempt.Copy copy, Urgency urgency, long nowNanos) {
-    Urgency actualUrgency =
-        mayDelayRequest() || urgency == Urgency.DEFERRED ? urgency : Urgency.IMMEDIATE;
     if (closed) {
       copy.abandonReply(nowNanos);
     } else if (copy.isRead) {
       pendingReadCount++;
-      writeRequest(copy, actualUrgency, nowNanos);
+      writeRequest(copy, urgency, nowNanos);
     } else {
-      writeRecord(copy, actualUrgency, nowNanos);
+      writeRecord(copy, urgency, nowNanos);
     }
   }
 
@@ -432,7 +421,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void recordSend(OutboundRequest request, long nowNanos) {
     lastRequestNanos = nowNanos;
     window.recordSend(request);
-    dispatcher.congestion.recordRequest();
   }
 
   void sendPing(long nowNanos) {
@@ -462,6 +450,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
+    batcher.queueBatch(nowNanos);
     if (!closed && nowNanos - lastRequestNanos >= heartbeatIntervalNanos) {
       sendPing(nowNanos);
     }
@@ -561,6 +550,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (!closed) {
         node.health.recordBytesReceived();
         dispatcher.stallDetector.recordInput();
+        dispatcher.flushScheduler.requestFlushes();
         sendQueued(nowNanos);
         if (!wasReady) {
           dispatcher.directRouter.sendWaitingOperations(node, nowNanos);
@@ -641,7 +631,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (index.value() >= resumePingIndex) {
       resumePingIndex = NO_INDEX;
     }
-    overdueDetector.recordReply(index.value());
     node.health.recordLatency(latencyNanos);
     if (request instanceof ClientOperation<?> answered) {
       inFlightBatchKeyCount -= answered.command.getBatchKeyCount();
@@ -659,7 +648,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (request == dictionaryOffer) {
       dictionaryOffer.handleReply(reply);
     } else if (!(request instanceof ClientOperation<?> operation)) {
-      handleClockReply(reply, latencyNanos, nowNanos);
+      clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos);
     } else if (operation == fingerprintQuery) {
       handleHandshakeReply(reply, nowNanos);
     } else if (operation == ping) {
@@ -671,12 +660,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
       dispatcher.handleDiscardedReply(operation);
     } else {
       dispatcher.handleReply(operation, node, reply, latencyNanos, nowNanos);
-    }
-  }
-
-  private void handleClockReply(Reply reply, long latencyNanos, long nowNanos) {
-    if (clockPoller.handleReply(reply, nowNanos - latencyNanos, nowNanos)) {
-      dispatcher.congestion.recordProbe(latencyNanos - node.health.getRoundTripNanos());
     }
   }
 
@@ -711,6 +694,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (channel.isRegistered()) {
       channel.close();
     }
+    batcher.discardBatch();
     handshakeEnd.complete(null);
     if (!dispatcher.eventLoop.isShuttingDown()) {
       // A separate task, because a write or a connect can fail inside a call from the dispatcher.

@@ -124,6 +124,8 @@ final class DirectAttempt<T> {
   private long reservedBytes;
 
   private boolean lacksVote;
+  private boolean isShared;
+  static final boolean TWO = !Boolean.getBoolean("weir.onevalue");
 
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
@@ -191,10 +193,19 @@ final class DirectAttempt<T> {
     }
   }
 
-  void sendCopies(long nowNanos) {
+  /**
+   * @param firstRole {@link DirectRole#PRIMARY}, or {@link DirectRole#BOUNDED} for a read on the
+   *     connections for writes
+   */
+  void sendCopies(DirectRole firstRole, long nowNanos) {
+    operation.directAttempt = this;
+    operation.directAttemptCount++;
+    isShared = firstRole == DirectRole.BOUNDED;
+    // With values from two replicas, no two replies that agree need a further round trip.
+    DirectRole secondRole = isShared && TWO ? DirectRole.FETCH : DirectRole.SECONDARY;
     for (int index = 0; index < replicas.size() && !operation.done; index++) {
-      DirectRole role = index == 0 ? DirectRole.PRIMARY : DirectRole.SECONDARY;
-      sendCopy(replicas.get(index), role, nowNanos);
+      DirectRole role = index == 0 ? firstRole : index == 1 ? secondRole : DirectRole.SECONDARY;
+      sendCopy(replicas.get(index), role, Urgency.BATCHED, nowNanos);
     }
   }
 
@@ -222,21 +233,11 @@ final class DirectAttempt<T> {
         : quorum.recordFailure();
   }
 
-  private void sendCopy(Connection connection, DirectRole role, long nowNanos) {
+  private void sendCopy(Connection connection, DirectRole role, Urgency urgency, long nowNanos) {
     unfinishedCount++;
     possiblyStoredCount++;
     operation.possiblyStoredCount++;
-    connection.sendCopy(new Copy(this, role), getUrgency(role), nowNanos);
-  }
-
-  private Urgency getUrgency(DirectRole role) {
-    if (role == DirectRole.FETCH) {
-      return Urgency.IMMEDIATE;
-    }
-    if (role == DirectRole.FALLBACK) {
-      return quorum.needsFallback() ? Urgency.PREFERRED : Urgency.DEFERRED;
-    }
-    return Urgency.BATCHED;
+    connection.sendCopy(new Copy(this, role), urgency, nowNanos);
   }
 
   /** Returns whether the outcome of {@code copy} still matters. */
@@ -273,7 +274,13 @@ final class DirectAttempt<T> {
       connection.isStoringCopies = parsed.vote() != ReplicaAck.NONE;
     }
     lacksVote |= parsed.vote() == ReplicaAck.NONE;
-    if (tryFinishCopy(copy)) {
+    if (!tryFinishCopy(copy)) {
+      return;
+    }
+    boolean lacksValues = copy.role != DirectRole.SECONDARY && parsed.result() == null;
+    if (isShared && lacksValues && !lacksVote && dispatcher.directRouter.tryRetry(operation)) {
+      endAttempt();
+    } else {
       long replyBytes = connection.replyReader.takeReservedBytes();
       reservedBytes += replyBytes;
       Decision decision = quorum.recordReply(connection, parsed, nowNanos);
@@ -329,7 +336,8 @@ final class DirectAttempt<T> {
       if (fallback != null
           && (needsSpareCopy || quorum.needsFallback())
           && quorum.tryStartFallback()) {
-        sendCopy(fallback, DirectRole.FALLBACK, nowNanos);
+        Urgency urgency = quorum.needsFallback() ? Urgency.BATCHED : Urgency.DEFERRED;
+        sendCopy(fallback, DirectRole.FALLBACK, urgency, nowNanos);
       }
     } else if (decision == Decision.SUCCEED) {
       dispatcher.directRouter.recordLatency(nowNanos - startNanos);
@@ -338,7 +346,7 @@ final class DirectAttempt<T> {
       dispatcher.directRouter.recordLatency(nowNanos - startNanos);
       dispatcher.completeDirectly(operation, getCommand().getHintedResult());
     } else if (decision == Decision.FETCH) {
-      sendCopy(quorum.getSource(), DirectRole.FETCH, nowNanos);
+      sendCopy(quorum.getSource(), DirectRole.FETCH, Urgency.IMMEDIATE, nowNanos);
     } else if (decision == Decision.FALL_BACK) {
       handleMissingQuorum(nowNanos);
     }

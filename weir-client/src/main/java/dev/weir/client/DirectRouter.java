@@ -1,10 +1,12 @@
 package dev.weir.client;
 
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.NodeClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,11 @@ final class DirectRouter {
 
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** Per connection for writes. Their results have at most 8 KiB each. */
+  private static final int MAX_SHARED_READ_COUNT = 8;
+
+  static final boolean SHARES = !Boolean.getBoolean("weir.noshare");
+
   /** Shared, because an overload sheds hundreds of thousands of operations per second. */
   private final RefusedException shedRefusal =
       new RefusedException(ErrorCode.OVERLOADED, "the replicas of this key have no room for it");
@@ -68,15 +75,42 @@ final class DirectRouter {
         && command.allowsDirect();
   }
 
-  /** Starts an attempt, which is active also while it waits. */
   void submitOperation(ClientOperation<?> operation, long nowNanos) {
-    operation.activeAttemptCount++;
     backlog.submitOperation(router.getGroup(operation.slot), operation, nowNanos);
   }
 
   /**
-   * Replaces an attempt that overloaded nodes have refused, if it was not the last. The windows
-   * pace it.
+   * Sends a read of {@code owner} in the packets of this dispatcher's writes, if those are so many
+   * that they wait for their flushes. Such reads are few and have small results, so they delay no
+   * write. Returns false if the read needs the connections of {@code owner}.
+   */
+  <T> boolean trySendSharedRead(
+      ClientOperation<T> operation, OperationDispatcher owner, long nowNanos) {
+    ReplicaGroup group = router.getGroup(operation.slot);
+    if (!SHARES || !dispatcher.flushScheduler.isBacklogged() || nowNanos - group.suspensionEndNanos < 0) {
+      return false;
+    }
+    List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
+    for (int index = 0; index < Math.min(REPLICA_COUNT, group.replicas.length); index++) {
+      if (ReplicaState.assessNode(group.replicas[index], /* isWrite= */ false, nowNanos)
+          == ReplicaState.READY
+          && getConnection(group, index).getPendingReadCount() < MAX_SHARED_READ_COUNT) {
+        recipients.add(getConnection(group, index));
+      }
+    }
+    if (recipients.size() < 2 || !haveEqualStamps(recipients)) {
+      return false;
+    }
+    sortByReadDelay(recipients, nowNanos);
+    var attempt = new DirectAttempt<>(owner, operation, recipients, null, null, false, nowNanos);
+    attempt.sendCopies(DirectRole.BOUNDED, nowNanos);
+    otherAttempts.add(attempt);
+    return true;
+  }
+
+  /**
+   * Replaces an attempt that overloaded nodes have refused, or a shared read whose values are
+   * large, if it was not the last. The windows pace it.
    */
   boolean tryRetry(ClientOperation<?> operation) {
     if (operation.directAttemptCount >= MAX_ATTEMPT_COUNT) {
@@ -219,14 +253,16 @@ final class DirectRouter {
     if (!isWrite && !haveEqualStamps(recipients)) {
       return trySendToCoordinator(operation, CoordinationReason.UNSUPPORTED, nowNanos);
     }
-    Collections.swap(recipients, 0, findPrimaryIndex(recipients, isWrite, nowNanos));
+    if (isWrite) {
+      Collections.swap(recipients, 0, findPrimaryIndex(recipients, nowNanos));
+    } else {
+      sortByReadDelay(recipients, nowNanos);
+    }
     boolean needsSpareCopy = storingCount < REPLICA_COUNT;
     var attempt =
         new DirectAttempt<>(
             dispatcher, operation, recipients, lagging, fallback, needsSpareCopy, nowNanos);
-    operation.directAttempt = attempt;
-    operation.directAttemptCount++;
-    attempt.sendCopies(nowNanos);
+    attempt.sendCopies(DirectRole.PRIMARY, nowNanos);
     if (isWrite && promptCount < 2) {
       attempt.handleLateQuorum(nowNanos);
     } else {
@@ -263,29 +299,33 @@ final class DirectRouter {
     return NodeClock.haveEqualStamps(recipients.stream().map(it -> it.clockPoller.clock).toList());
   }
 
-  /**
-   * A write's primary is the first that is likely to store it soon. A read's is the one that will
-   * probably answer first, since its values are fetched again if it answers last.
-   */
-  private int findPrimaryIndex(List<Connection> recipients, boolean isWrite, long nowNanos) {
-    int primaryIndex = 0;
-    long minDelayNanos = Long.MAX_VALUE;
-    for (int index = 0; index < recipients.size() && minDelayNanos > 0; index++) {
+  /** A write's primary is the first that is likely to store it soon. */
+  private int findPrimaryIndex(List<Connection> recipients, long nowNanos) {
+    int coolingIndex = -1;
+    for (int index = 0; index < recipients.size(); index++) {
       Connection connection = recipients.get(index);
-      long delayNanos =
-          isWrite
-              ? 0
-              : connection.getFlushDelayNanos(nowNanos)
-                  + connection.getPendingReadCount() * NANOS_PER_READ;
-      if (!connection.node.isHealthy()) {
-        delayNanos += lateNanos;
-      }
-      if (delayNanos < minDelayNanos && isPrompt(connection, nowNanos)) {
-        primaryIndex = index;
-        minDelayNanos = delayNanos;
+      if (isPrompt(connection, nowNanos)) {
+        if (connection.node.isHealthy()) {
+          return index;
+        }
+        coolingIndex = coolingIndex < 0 ? index : coolingIndex;
       }
     }
-    return primaryIndex;
+    return Math.max(0, coolingIndex);
+  }
+
+  /** The first replicas send the values, which are fetched again if those answer last. */
+  private void sortByReadDelay(List<Connection> recipients, long nowNanos) {
+    recipients.sort(Comparator.comparingLong(it -> estimateReadDelayNanos(it, nowNanos)));
+  }
+
+  private long estimateReadDelayNanos(Connection connection, long nowNanos) {
+    if (!isPrompt(connection, nowNanos)) {
+      return Long.MAX_VALUE;
+    }
+    return connection.getFlushDelayNanos(nowNanos)
+        + connection.getPendingReadCount() * NANOS_PER_READ
+        + (connection.node.isHealthy() ? 0 : lateNanos);
   }
 
   private boolean isPrompt(Connection connection, long nowNanos) {
@@ -328,7 +368,7 @@ final class DirectRouter {
 
   void runTick(long nowNanos) {
     lateNanos =
-        dispatcher.congestion.getFlushIntervalNanos()
+        dispatcher.getFlushIntervalNanos()
             + Math.max(MIN_LATE_NANOS, Math.min(MAX_LATE_NANOS, 2 * smoothedLatencyNanos));
     // That clock stops with the client or its network path, whose stall delays every reply.
     long resendClockNanos = dispatcher.stallDetector.getResendClockNanos();

@@ -14,6 +14,7 @@ final class InFlightTable {
   private long[] sendTimesNanos = new long[INITIAL_CAPACITY];
   private long oldestIndex;
   private long nextIndex;
+  private long highestAnsweredIndex = -1;
 
   boolean isEmpty() {
     return oldestIndex == nextIndex;
@@ -26,6 +27,10 @@ final class InFlightTable {
 
   long getNextIndex() {
     return nextIndex;
+  }
+
+  long getHighestAnsweredIndex() {
+    return highestAnsweredIndex;
   }
 
   void add(OutboundRequest request, long nowNanos) {
@@ -46,7 +51,15 @@ final class InFlightTable {
     return sendTimesNanos[getPosition(index)];
   }
 
+  /** A request's time is that of {@link #add} until it is flushed. */
+  void setSendNanosFrom(long firstIndex, long nowNanos) {
+    for (long index = firstIndex; index < nextIndex; index++) {
+      sendTimesNanos[getPosition(index)] = nowNanos;
+    }
+  }
+
   void remove(long index) {
+    highestAnsweredIndex = Math.max(highestAnsweredIndex, index);
     requests[getPosition(index)] = null;
     while (oldestIndex < nextIndex && requests[getPosition(oldestIndex)] == null) {
       oldestIndex++;

@@ -11,6 +11,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,8 +46,7 @@ final class OperationDispatcher {
   private final ClientAdmission admission;
   final SlowReplies slowReplies;
   final Runnable refreshRequester;
-  final CongestionControl congestion;
-  private final CongestionSampler congestionSampler;
+  final FlushScheduler flushScheduler;
   private final RoundTripSampler roundTripSampler = new RoundTripSampler(System.nanoTime());
   final StallDetector stallDetector = new StallDetector(System.nanoTime());
 
@@ -92,9 +92,8 @@ final class OperationDispatcher {
     this.admission = admission;
     this.slowReplies = slowReplies;
     this.refreshRequester = refreshRequester;
-    this.congestion = new CongestionControl(config.maxBatchDelayNanos(), System.nanoTime());
+    this.flushScheduler = new FlushScheduler(eventLoop);
     this.directRouter = new DirectRouter(this, router);
-    this.congestionSampler = new CongestionSampler(congestion);
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
 
@@ -185,7 +184,12 @@ final class OperationDispatcher {
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
     } else if (directRouter.isEligible(operation)) {
-      directRouter.submitOperation(operation, nowNanos);
+      operation.activeAttemptCount++; // Also while it waits.
+      if (!(operation.command instanceof GetCommand
+          && sibling != null
+          && sibling.directRouter.trySendSharedRead(operation, this, nowNanos))) {
+        directRouter.submitOperation(operation, nowNanos);
+      }
     } else {
       ServerNode node = router.selectNode(operation, nowNanos);
       startCoordinated(operation, node, CoordinationReason.INELIGIBLE, nowNanos);
@@ -525,7 +529,6 @@ final class OperationDispatcher {
     }
     directRouter.runTick(nowNanos);
     List<ServerNode> nodes = router.getNodes();
-    congestionSampler.runTick(nodes, nowNanos);
     roundTripSampler.runTick(nodes, nowNanos);
     boolean isPathStalled = stallDetector.runTick(nodes, nowNanos);
     ServerNode healthiest = null;
@@ -536,6 +539,22 @@ final class OperationDispatcher {
       }
     }
     lateAttempts.resendOperations(nodes, healthiest, nowNanos);
+    flushScheduler.runTick();
+  }
+
+  /** Returns about how long a request can wait for its flush. */
+  long getFlushIntervalNanos() {
+    return config.maxBatchDelayNanos() + flushScheduler.getWaitNanos();
+  }
+
+  /** Sends the copies that no operation has waited for, before the client closes. Thread-safe. */
+  void flushBatches() {
+    eventLoop.execute(
+        () ->
+            router.getNodes().stream()
+                .map(ServerNode::getConnection)
+                .filter(Objects::nonNull)
+                .forEach(Connection::flushBatch));
   }
 
   /** Assumes the slowest link that carries the largest value twice within the timeout. */

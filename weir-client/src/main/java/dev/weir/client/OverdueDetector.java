@@ -19,7 +19,6 @@ final class OverdueDetector {
   private final InetSocketAddress address;
   private final InFlightTable inFlight;
   private final OverdueListener listener;
-  private long highestAnsweredIndex = -1;
   private long nextReportedIndex;
 
   /** The requests below this index were in flight while the node was unresponsive. */
@@ -31,12 +30,8 @@ final class OverdueDetector {
     this.listener = listener;
   }
 
-  void recordReply(long index) {
-    highestAnsweredIndex = Math.max(highestAnsweredIndex, index);
-  }
-
   void runTick(long nowNanos) {
-    if (isOlderThan(highestAnsweredIndex + 1, UNRESPONSIVE_NANOS, nowNanos)) {
+    if (isOlderThan(inFlight.getHighestAnsweredIndex() + 1, UNRESPONSIVE_NANOS, nowNanos)) {
       firstResponsiveIndex = inFlight.getNextIndex();
     }
     nextReportedIndex = Math.max(nextReportedIndex, inFlight.getOldestIndex());

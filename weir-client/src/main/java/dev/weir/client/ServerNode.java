@@ -112,7 +112,7 @@ final class ServerNode {
         !isPathStalled
             && health.recordTick(
                 connection != null && connection.isAwaitingReply(),
-                dispatcher.congestion.getCongestedIntervalNanos(),
+                dispatcher.flushScheduler.getWaitNanos(),
                 nowNanos);
     if (!wasUnresponsive && health.getState() == NodeHealth.State.UNRESPONSIVE) {
       dispatcher.reportUnresponsive(this, nowNanos);

@@ -1,13 +1,11 @@
 package dev.weir.client;
 
-/** How long a request may wait to share a socket write (journal/flush-policy.md). */
+/** How long a request may wait to share a socket write (journal/flush-window.md). */
 enum Urgency {
-  /** Until the end of the event loop's pass. */
+  /** Until the end of the event loop's pass. Such requests are rare. */
   IMMEDIATE,
-  /** As {@link #IMMEDIATE} while such requests are rare. It needs a further round trip. */
-  PREFERRED,
-  /** Until the flush interval has passed. */
+  /** Until the {@link FlushScheduler} selects its connection. */
   BATCHED,
-  /** Until the connection's next flush, for a few milliseconds. No result waits for it yet. */
+  /** As {@link #BATCHED} from the next tick on. No result waits for it yet. */
   DEFERRED
 }

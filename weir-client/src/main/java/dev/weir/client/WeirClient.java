@@ -71,7 +71,7 @@ public final class WeirClient implements AutoCloseable {
 
   /**
    * Writes have their own connections. On a shared one, their replies would wait behind large
-   * results, and a node would hold each read until another caller's write of its key has ended.
+   * results. They carry only the few small reads of {@link DirectRouter#trySendSharedRead}.
    */
   final OperationDispatcher[] writeDispatchers;
 
@@ -380,6 +380,9 @@ public final class WeirClient implements AutoCloseable {
     refresher.close();
     credentials.close();
     admission.closeAndWait();
+    if (!eventLoops.isShuttingDown()) {
+      Stream.of(writeDispatchers).forEach(OperationDispatcher::flushBatches);
+    }
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 

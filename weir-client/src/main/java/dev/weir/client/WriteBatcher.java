@@ -3,60 +3,84 @@ package dev.weir.client;
 import dev.weir.protocol.direct.WriteFrameEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.util.ReferenceCountUtil;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Coalesces one connection's requests into one socket write per event loop pass, or per flush
- * interval of the {@link CongestionControl}. Consecutive direct writes form one frame. Event loop
- * only.
+ * Collects one connection's requests into one socket write, which the {@link FlushScheduler}
+ * starts. Its direct writes form one frame. Event loop only.
  */
 final class WriteBatcher {
   /** Beyond this size a larger batch saves little and delays the batch's first request. */
   private static final int MAX_BATCH_BYTES = 128 * 1024;
 
-  /** Half of the shortest time after which a quorum is late. */
-  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-
-  // With a long interval, the connections' timers share one wake-up per millisecond.
-  private static final long ALIGNMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MIN_ALIGNED_INTERVAL_NANOS = 4 * ALIGNMENT_NANOS;
-
   private final Channel channel;
-  private final CongestionControl congestion;
+  private final InFlightTable inFlight;
+  private final NodeHealth health;
+  private final FlushScheduler scheduler;
   private final ClientCounters counters;
-  private final Runnable flushTask = this::runFlushTask;
-  private final Runnable timerTask = this::runFlushTimer;
+  private final long maxBatchDelayNanos;
   private final WriteFrameEncoder frameEncoder = new WriteFrameEncoder();
   private @Nullable ByteBuf batch;
   private @Nullable PendingFrame openFrame;
+
+  /** The commands after {@link #openFrame}, which can still grow. */
+  private @Nullable ByteBuf trailer;
+
   private int previousBatchBytes;
-  private int unflushedCount;
+  private long firstUnflushedIndex;
+  private long lastFlushIndex = -1;
   private long lastFlushNanos;
-  private boolean immediateFlushQueued;
-  private @Nullable Future<?> flushTimer;
-  private long flushDeadlineNanos;
+  private long queuedNanos;
+  private boolean isQueued;
+  private boolean isImmediateFlushQueued;
+
+  /** Set while the batch waits for {@link #maxBatchDelayNanos}. */
+  private @Nullable Future<?> delayTimer;
 
   WriteBatcher(
-      Channel channel, CongestionControl congestion, ClientCounters counters, long nowNanos) {
+      Channel channel,
+      InFlightTable inFlight,
+      NodeHealth health,
+      FlushScheduler scheduler,
+      ClientCounters counters,
+      long maxBatchDelayNanos) {
     this.channel = channel;
-    this.congestion = congestion;
+    this.inFlight = inFlight;
+    this.health = health;
+    this.scheduler = scheduler;
     this.counters = counters;
-    lastFlushNanos = nowNanos - congestion.getFlushIntervalNanos();
+    this.maxBatchDelayNanos = maxBatchDelayNanos;
   }
 
-  int getUnflushedCount() {
-    return unflushedCount;
+  /** Returns whether a request that was written to the socket is unanswered. */
+  boolean isAwaitingReply() {
+    return inFlight.getOldestIndex() < firstUnflushedIndex;
   }
 
+  /** A node reads in order, so such a reply shows that it has received {@code index}. */
+  boolean hasReplyFrom(long index) {
+    return inFlight.getHighestAnsweredIndex() >= index;
+  }
+
+  /** Returns whether the latest flush has had no reply within the node's lowest round trip. */
+  boolean isFlushOverdue(long nowNanos) {
+    return !hasReplyFrom(lastFlushIndex) && nowNanos - lastFlushNanos >= health.getRoundTripNanos();
+  }
+
+  /** {@code request} is the latest entry of the in-flight table. */
   void append(OutboundRequest.Encodable request, Urgency urgency, long nowNanos) {
-    request.encode(startCommand(request.getWeightBytes()));
+    if (openFrame != null && trailer == null) {
+      trailer = channel.alloc().ioBuffer();
+    }
+    request.encode(trailer == null ? ensureBatch(request.getWeightBytes()) : trailer);
     scheduleFlush(urgency, nowNanos);
   }
 
-  /** Returns the frame at the end of the batch, if it takes a further copy. */
+  /** Returns the batch's latest frame, if it takes a further copy. */
   @Nullable PendingFrame findOpenFrame() {
     return openFrame == null || openFrame.isFull() ? null : openFrame;
   }
@@ -68,22 +92,22 @@ final class WriteBatcher {
       byte @Nullable [] compressedValue,
       Urgency urgency,
       long nowNanos) {
+    ByteBuf output = ensureBatch(copy.getWeightBytes());
     if (frame != openFrame) {
-      frameEncoder.startFrame(startCommand(copy.getWeightBytes()));
+      finishFrame(output);
+      frameEncoder.startFrame(output);
       openFrame = frame;
     }
-    frameEncoder.appendRecord(Objects.requireNonNull(batch), copy.createRecord(), compressedValue);
+    frameEncoder.appendRecord(output, copy.createRecord(), compressedValue);
     scheduleFlush(urgency, nowNanos);
   }
 
-  private ByteBuf startCommand(int weightBytes) {
+  private ByteBuf ensureBatch(int weightBytes) {
     if (batch == null) {
       // Growing a buffer copies it.
       batch =
           channel.alloc().ioBuffer(Math.min(2 * previousBatchBytes, MAX_BATCH_BYTES) + weightBytes);
     }
-    finishFrame(batch);
-    unflushedCount++;
     return batch;
   }
 
@@ -92,83 +116,107 @@ final class WriteBatcher {
       openFrame = null;
       frameEncoder.finishFrame(output);
     }
+    if (trailer != null) {
+      output.writeBytes(trailer);
+      trailer.release();
+      trailer = null;
+    }
   }
 
   private void scheduleFlush(Urgency urgency, long nowNanos) {
-    if (Objects.requireNonNull(batch).readableBytes() >= MAX_BATCH_BYTES) {
+    int trailerBytes = trailer == null ? 0 : trailer.readableBytes();
+    if (Objects.requireNonNull(batch).readableBytes() + trailerBytes >= MAX_BATCH_BYTES) {
       flushBatch();
-    } else if (!immediateFlushQueued) {
-      queueFlush(selectDelayNanos(urgency, nowNanos), nowNanos);
+    } else if (urgency == Urgency.BATCHED) {
+      queueBatch(nowNanos);
+    } else if (urgency == Urgency.IMMEDIATE && !isImmediateFlushQueued) {
+      isImmediateFlushQueued = true;
+      channel.eventLoop().execute(this::flushBatch);
     }
   }
 
-  /** Returns how long a {@link Urgency#BATCHED} request would wait. */
-  long getDelayNanos(long nowNanos) {
-    long intervalNanos = congestion.getFlushIntervalNanos();
-    return intervalNanos == 0 ? 0 : Math.max(0, lastFlushNanos + intervalNanos - nowNanos);
-  }
-
-  private long selectDelayNanos(Urgency urgency, long nowNanos) {
-    long delayNanos = getDelayNanos(nowNanos);
-    return switch (urgency) {
-      case IMMEDIATE -> 0;
-      case PREFERRED -> delayNanos > 0 && congestion.tryReserveEarlyFlush() ? 0 : delayNanos;
-      case BATCHED -> delayNanos;
-      case DEFERRED -> Math.max(delayNanos, MAX_DEFERRAL_NANOS);
-    };
-  }
-
-  private void queueFlush(long delayNanos, long nowNanos) {
-    if (delayNanos == 0) {
-      immediateFlushQueued = true;
-      channel.eventLoop().execute(flushTask);
+  /** Schedules the flush of the batch, unless it is empty or scheduled. */
+  void queueBatch(long nowNanos) {
+    if (batch == null || isQueued || isImmediateFlushQueued || delayTimer != null) {
       return;
     }
-    long deadlineNanos = nowNanos + delayNanos;
-    if (congestion.getFlushIntervalNanos() >= MIN_ALIGNED_INTERVAL_NANOS) {
-      deadlineNanos -= Math.floorMod(deadlineNanos, ALIGNMENT_NANOS);
-    }
-    if (flushTimer == null || flushDeadlineNanos - deadlineNanos >= ALIGNMENT_NANOS) {
-      cancelFlushTimer();
-      flushDeadlineNanos = deadlineNanos;
-      flushTimer =
-          channel
-              .eventLoop()
-              .schedule(timerTask, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    long delayNanos = getConfiguredDelayNanos(nowNanos);
+    if (delayNanos == 0) {
+      joinQueue(nowNanos);
+    } else {
+      delayTimer = channel.eventLoop().schedule(this::endDelay, delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
-  private void cancelFlushTimer() {
-    if (flushTimer != null) {
-      flushTimer.cancel(false);
-      flushTimer = null;
-    }
+  /** A sequential caller does not wait for a batch. */
+  private long getConfiguredDelayNanos(long nowNanos) {
+    return maxBatchDelayNanos == 0 || !isAwaitingReply()
+        ? 0
+        : Math.max(0, lastFlushNanos + maxBatchDelayNanos - nowNanos);
   }
 
-  private void runFlushTask() {
-    immediateFlushQueued = false;
+  private void endDelay() {
+    delayTimer = null;
+    joinQueue(System.nanoTime());
+  }
+
+  private void joinQueue(long nowNanos) {
+    isQueued = true;
+    queuedNanos = nowNanos;
+    scheduler.addBatcher(this);
+  }
+
+  /** Estimates how long a {@link Urgency#BATCHED} request would wait. */
+  long getDelayNanos(long nowNanos) {
+    long waitNanos = scheduler.getWaitNanos();
+    if (!isQueued) {
+      return getConfiguredDelayNanos(nowNanos) + waitNanos;
+    }
+    return isFlushOverdue(nowNanos) ? waitNanos : Math.max(0, queuedNanos + waitNanos - nowNanos);
+  }
+
+  /** For the scheduler, which has dequeued this batcher. Returns the batch's first index. */
+  long flushQueuedBatch() {
+    isQueued = false;
     flushBatch();
+    return lastFlushIndex;
   }
 
-  private void runFlushTimer() {
-    flushTimer = null;
-    flushBatch();
-  }
-
-  /** A closed channel releases the buffer, so a batch needs no other cleanup. */
-  private void flushBatch() {
+  void flushBatch() {
+    isImmediateFlushQueued = false;
     ByteBuf output = batch;
     if (output == null) {
       return;
     }
-    batch = null;
     finishFrame(output);
-    cancelFlushTimer();
+    clearBatch();
     previousBatchBytes = output.readableBytes();
-    unflushedCount = 0;
     lastFlushNanos = System.nanoTime();
+    lastFlushIndex = firstUnflushedIndex;
+    firstUnflushedIndex = inFlight.getNextIndex();
+    inFlight.setSendNanosFrom(lastFlushIndex, lastFlushNanos);
     counters.flushes.increment();
     counters.sentBytes.add(output.readableBytes());
     channel.writeAndFlush(output, channel.voidPromise());
+  }
+
+  void discardBatch() {
+    ReferenceCountUtil.release(batch);
+    ReferenceCountUtil.release(trailer);
+    trailer = null;
+    openFrame = null;
+    clearBatch();
+  }
+
+  private void clearBatch() {
+    batch = null;
+    if (isQueued) {
+      isQueued = false;
+      scheduler.removeBatcher(this);
+    }
+    if (delayTimer != null) {
+      delayTimer.cancel(false);
+      delayTimer = null;
+    }
   }
 }

@@ -51,7 +51,6 @@ class OverdueDetectorTest {
 
   private void answerRequest(long index) {
     inFlight.remove(index);
-    detector.recordReply(index);
   }
 
   private void advanceTime(long durationMs, boolean answersPings) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DirectCommands(DataCommands data, DataService service, DictionaryLimit dictionaryLimit) {
   private static final List<DirectRole> ROLES =
-      List.of(DirectRole.PRIMARY, DirectRole.SECONDARY, DirectRole.FETCH);
+      List.of(DirectRole.PRIMARY, DirectRole.BOUNDED, DirectRole.SECONDARY, DirectRole.FETCH);
 
   @Nullable ReplyWriter startClockSample(Session session, Call call, byte[] version) {
     if (!Arguments.matchesKeyword(version, WriteFrame.PROTOCOL_VERSION)) {
@@ -95,6 +95,7 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
     }
     long receivedNanos = call.receipt.receivedNanos();
     service.recordFurtherOperations(records.length - 1);
+    session.replies.coalescer.startFrame();
     service
         .getDirect()
         .writeBatch(
@@ -103,6 +104,7 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
             () -> {
               session.replies.releaseRequestBytes(call);
               session.replies.finishCall(call, describeResults(batch, permitted));
+              session.replies.coalescer.finishFrame();
             });
     return null;
   }
@@ -206,7 +208,7 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
 
     private void finishCall(ReplyWriter reply) {
       session.replies.releaseRequestBytes(call);
-      session.replies.finishCall(call, reply);
+      session.replies.coalescer.sendReply(() -> session.replies.finishCall(call, reply));
     }
   }
 
@@ -259,7 +261,7 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
     }
 
     private void finishRead(ReplyWriter reply) {
-      session.replies.finishCall(call, reply);
+      session.replies.coalescer.sendReply(() -> session.replies.finishCall(call, reply));
       session.sequencer.finishOperation(this);
     }
   }

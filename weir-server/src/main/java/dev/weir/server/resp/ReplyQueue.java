@@ -51,6 +51,7 @@ final class ReplyQueue {
   /** Replaces a reply that was split, so that each value leaves the heap with its part. */
   private static final ReplyWriter SPLIT_REPLY = (buffer, respVersion) -> {};
 
+  final ReplyCoalescer coalescer;
   private final NettyEventLoop loop;
   private final Channel channel;
   private final ReplyBudget budget;
@@ -86,6 +87,7 @@ final class ReplyQueue {
       Runnable turnRequester) {
     this.turnRequester = turnRequester;
     loop = resources.loop();
+    coalescer = new ReplyCoalescer(loop);
     this.channel = channel;
     budget = resources.replyBudget();
     requestBudget = resources.requestBudget();

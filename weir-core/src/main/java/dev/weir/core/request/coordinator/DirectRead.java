@@ -46,7 +46,7 @@ final class DirectRead extends Operation<DirectReply<ReadResult>> {
           case PRIMARY ->
               ReadBudget.getUnreservedLimitBytes(service.readAdmission.getActiveCount());
           case SECONDARY, FALLBACK -> 0;
-          case FETCH -> ReadBudget.MIN_UNRESERVED_LIMIT_BYTES;
+          case BOUNDED, FETCH -> ReadBudget.MIN_UNRESERVED_LIMIT_BYTES;
         };
     service.readAdmission.acquire(0);
     if (startVote == ReplicaAck.NONE) {

@@ -114,7 +114,7 @@ public final class DirectService {
       long receivedNanos,
       ResultCallback<DirectReply<ReadResult>> callback) {
     ResultCallback<DirectReply<ReadResult>> metered =
-        role == DirectRole.PRIMARY
+        role == DirectRole.PRIMARY || role == DirectRole.BOUNDED
             ? coordinator.readMetrics.wrapDirectCallback(callback, receivedNanos, ReadSource.QUORUM)
             : callback;
     Operation.Start<DirectReply<ReadResult>> start;
