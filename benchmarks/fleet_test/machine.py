@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from suite import faults
-from suite.cluster import HTTP, REPLICA_COUNT, REQUEST_TIMEOUT_SECONDS, delete_evidence
+from suite.cluster import HOST, HTTP, REPLICA_COUNT, REQUEST_TIMEOUT_SECONDS, delete_evidence
 from suite.fixture import REPORT_INTERVAL_SECONDS, WRITES_PER_READ
 from suite.host import PROBE_SOURCE
 from suite.latency import VALUE_SAMPLE_SHARE
@@ -30,6 +30,7 @@ from .plan import (
     PROBE_SECONDS,
     PROBE_SLOT_SECONDS,
     PROBE_WARMUP_SECONDS,
+    PROXY_CLIENT,
     SERVERS_PER_GENERATOR,
     ZONE_COUNT,
 )
@@ -65,6 +66,7 @@ class Machine(ExitStack):
         self.cpus = sorted(os.sched_getaffinity(0))
         self.output_directory = options.output_directory
         self.process = None
+        self.proxy = None
         self.imitated_steal_ms = 0
         self.is_serving = False
         # Held while a fault or imitated steal time has stopped the process.
@@ -95,13 +97,19 @@ class Machine(ExitStack):
         self.process.require_running()
 
     def start_process(self, command, log_file, java_options=""):
+        self.process = self.create_process(command, log_file, java_options)
+
+    def create_process(self, command, log_file, java_options=""):
         # A killed JVM leaves its unpacked native libraries behind.
         java_options = f"-Djava.io.tmpdir={self.data_directory} {java_options}"
-        self.process = Process(command, self.cpus, log_file, create_environment(WEIR_JAVA_OPTS=java_options, **SECRETS))
+        return Process(command, self.cpus, log_file, create_environment(WEIR_JAVA_OPTS=java_options, **SECRETS))
 
     def kill_process(self):
-        if self.process:
-            self.process.kill_and_wait()
+        for process in self.list_processes():
+            process.kill_and_wait()
+
+    def list_processes(self):
+        return list(filter(None, (self.process, self.proxy)))
 
     def finish_process(self, deadline):
         with suppress(subprocess.TimeoutExpired):
@@ -110,9 +118,11 @@ class Machine(ExitStack):
 
     def pause_process(self, seconds):
         with self.pause_lock:
-            if process := self.process:
+            processes = self.list_processes()
+            for process in processes:
                 process.send_signal(signal.SIGSTOP)
-                time.sleep(seconds)
+            time.sleep(seconds)
+            for process in processes:
                 process.send_signal(signal.SIGCONT)
 
     def imitate_steal_time(self, stop_event):
@@ -243,6 +253,13 @@ class Machine(ExitStack):
             warnings = [line[:300] + "\n" for line in lines if " INFO " not in line][-MAX_WARNING_COUNT:]
             (self.output_directory / "warnings.log.gz").write_bytes(gzip.compress("".join(warnings).encode()))
 
+    def start_proxy(self, run):
+        """Returns the arguments that send the load to the proxy."""
+        port = self.plan.get_port(self.index)
+        command = [self.options.generator, "proxy", "--host", self.get_seeds(), "--listen", f"{HOST}:{port}"]
+        self.proxy = self.create_process(command, self.output_directory / f"{run.name}.proxy.log")
+        return ["--proxy-port", port]
+
     def run_generator(self):
         plan = self.plan
         generator_index, generator_count = plan.generators.index(self.index), len(plan.generators)
@@ -257,7 +274,7 @@ class Machine(ExitStack):
         help_text = subprocess.check_output([self.options.generator, "bench", "--help"], env=create_environment())
         for run in plan.runs:
             directory = self.data_directory / run.name
-            command = [self.options.generator, "bench", "--host", self.get_seeds(), *CLIENTS[run.client].arguments]
+            command = [self.options.generator, "bench", "--host", self.get_seeds()]
             command += ["--workload", "mixed", "--distribution", "zipf", "--payload", plan.payload, "--threads", 2]
             command += ["--read-rate", plan.write_rate // WRITES_PER_READ, "--watch-node", f"n{plan.sick_index}"]
             command += ["--vehicles", plan.write_rate * REPORT_INTERVAL_SECONDS, "--start-at", 1000 * run.start_time]
@@ -272,6 +289,7 @@ class Machine(ExitStack):
                 command += ["--read-back-seconds", plan.read_back_seconds]
             sleep_until(run.start_time - GENERATOR_START_SECONDS)
             log_progress(f"run {run.name}")
+            command += self.start_proxy(run) if run.client == PROXY_CLIENT else CLIENTS[run.client].arguments
             self.start_process([*command, "--output-directory", directory, "--quiet"], directory.with_suffix(".log"))
             self.finish_process(plan.get_deadline(run))
             log_text = directory.with_suffix(".log").read_text(errors="replace")

@@ -5,13 +5,16 @@ from dataclasses import asdict, dataclass
 from functools import cached_property
 
 from suite.cluster import PORTS_PER_NODE
-from suite.load import Phase
+from suite.load import CLIENTS, Phase
 
 SERVERS_PER_GENERATOR = 6
 WRITES_PER_SERVER = 10_000 / 3
 ZONE_COUNT = 3
 PLAN_FILE = "plan.json"
 SCENARIOS = ("fault", "reboot", "steps")
+# Stock clients, with a proxy on each generator.
+PROXY_CLIENT = "proxy"
+CLIENT_NAMES = (*CLIENTS, PROXY_CLIENT)
 
 # The floor: the time for the probe's servers to start, and each client's warm-up and measurement.
 PROBE_START_SECONDS = 8

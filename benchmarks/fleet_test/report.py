@@ -28,6 +28,7 @@ SHARES = {
     "compiler": "Compilers",
     "gc": "Collector",
     "process": "The whole process",
+    "proxy": "Of which the proxy",
     "outside": "Network and all else outside the process",
     "steal": "Steal time",
     "idle": "Idle",
@@ -35,7 +36,7 @@ SHARES = {
     "process_runqueue": "Any thread waits for a core",
     "disk_busy": "Disk busy",
 }
-GENERATOR_SHARES = ("process", "outside", "steal", "idle", "process_runqueue")
+GENERATOR_SHARES = ("process", "proxy", "outside", "steal", "idle", "process_runqueue")
 RATES = ("replica_writes", "hint_writes", "syncs", "socket_writes", "peer_frames", "peer_bytes", "disk_kib")
 
 

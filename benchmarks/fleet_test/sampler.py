@@ -37,7 +37,7 @@ def load_samples(directory):
 
 
 class Sampler:
-    """machine has the attributes process, cpus, imitated_steal_ms and data_directory, and read_metrics()."""
+    """machine has proxy, cpus, imitated_steal_ms, data_directory, list_processes() and read_metrics()."""
 
     def __init__(self, machine):
         self.machine = machine
@@ -62,10 +62,10 @@ class Sampler:
         with suppress(FileNotFoundError):  # A tmpfs has no device.
             columns = self.disk_file.read_text().split()
             sample.update(disk_kib=int(columns[6]) // 2, disk_busy=int(columns[9]))
-        if process := self.machine.process:
+        for process in self.machine.list_processes():
             with suppress(OSError):
                 for directory in Path(f"/proc/{process.pid}/task").iterdir():
-                    self.read_thread(directory)
+                    self.read_thread(directory, is_proxy=process is self.machine.proxy)
         for counters in self.threads.values():
             sample.update(counters)
         for name, value in re.findall(r"^(weir_\w+) (\S+)$", self.machine.read_metrics(), re.MULTILINE):
@@ -73,11 +73,12 @@ class Sampler:
                 sample[METRIC_NAMES[name]] = round(float(value), 3)
         return sample
 
-    def read_thread(self, directory):
+    def read_thread(self, directory, is_proxy):
         with suppress(OSError):
             group = get_thread_group(directory)
             cpu_ms, runqueue_ms = (int(nanos) // 10**6 for nanos in (directory / "schedstat").read_text().split()[:2])
             counters = {group: cpu_ms, "process": cpu_ms, "process_runqueue": runqueue_ms}
+            counters["proxy"] = cpu_ms if is_proxy else 0
             if group == "loop":
                 system_ticks = int((directory / "stat").read_text().rpartition(")")[2].split()[12])
                 counters |= {"loop_runqueue": runqueue_ms, "loop_system": MS_PER_TICK * system_ticks}

@@ -93,7 +93,7 @@ public final class WeirStore implements BenchmarkTarget {
     return new WeirStore(WeirClient.builder().seeds(hosts), outages, WeirStore::logError);
   }
 
-  private static void logError(String message) {
+  static void logError(String message) {
     LOG.warn("first error of its kind: {}", message);
   }
 

@@ -450,7 +450,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     window.recordTick(node.health.getRoundTripNanos(), nowNanos);
     sendQueued(nowNanos);
-    batcher.queueBatch(nowNanos);
+    batcher.runTick(nowNanos);
     if (!closed && nowNanos - lastRequestNanos >= heartbeatIntervalNanos) {
       sendPing(nowNanos);
     }

@@ -135,8 +135,15 @@ final class WriteBatcher {
     }
   }
 
-  /** Schedules the flush of the batch, unless it is empty or scheduled. */
-  void queueBatch(long nowNanos) {
+  /** Queues a deferred batch, and a delayed one whose connection has become idle. */
+  void runTick(long nowNanos) {
+    if (!isAwaitingReply()) {
+      cancelDelay();
+    }
+    queueBatch(nowNanos);
+  }
+
+  private void queueBatch(long nowNanos) {
     if (batch == null || isQueued || isImmediateFlushQueued || delayTimer != null) {
       return;
     }
@@ -214,6 +221,10 @@ final class WriteBatcher {
       isQueued = false;
       scheduler.removeBatcher(this);
     }
+    cancelDelay();
+  }
+
+  private void cancelDelay() {
     if (delayTimer != null) {
       delayTimer.cancel(false);
       delayTimer = null;

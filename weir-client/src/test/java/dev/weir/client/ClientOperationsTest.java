@@ -199,7 +199,8 @@ class ClientOperationsTest extends ClientTestBase {
 
   @Test
   void delaysOnlyWritesBehindAnUnansweredRequest() {
-    // With a delay above the test's timeout, a delayed write can only leave with a later PING.
+    // With a delay above the test's timeout, a delayed write leaves only with a later PING, or
+    // once after the replies.
     connectClient(
         builder -> builder.timeout(Duration.ofMinutes(10)).maxBatchDelay(Duration.ofMinutes(5)));
     for (int index = 0; index < 20; index++) {
@@ -218,12 +219,8 @@ class ClientOperationsTest extends ClientTestBase {
     assertAcknowledged(futures);
     long flushCount = client.getStats().flushCount() - initialFlushCount;
     waitForTicks(2);
-    // A slow run has enough PINGs to earn an early flush.
-    long earlyFlushCount =
-        cluster.nodes.stream().mapToLong(node -> node.requestCount.get()).sum()
-            / CongestionControl.REQUESTS_PER_EARLY_FLUSH;
     assertThat(flushCount)
-        .isLessThanOrEqualTo(1 + earlyFlushCount + countOtherCommands() - initialOtherCount);
+        .isLessThanOrEqualTo(2 + countOtherCommands() - initialOtherCount);
   }
 
   private long countOtherCommands() {

@@ -43,6 +43,8 @@ import java.util.stream.Stream;
 final class MockNode {
   static final String OK = "+OK\r\n";
 
+  static final int MAX_SMALL_VALUE_BYTES = 8 << 10;
+
   private static final Set<String> DIRECT_COMMANDS = Set.of("DIRECT.WRITE", "DIRECT.READ");
 
   final InetSocketAddress address;
@@ -315,7 +317,8 @@ final class MockNode {
     if (name.equals("DIRECT.READ")) {
       output.writeCharSequence("*6\r\n" + reply + ":1\r\n".repeat(4), UTF_8);
       String role = new String(arguments[2], UTF_8);
-      if (role.equals("SECONDARY")) {
+      boolean isLarge = fixedValue != null && fixedValue.length > MAX_SMALL_VALUE_BYTES;
+      if (role.equals("SECONDARY") || (isLarge && !role.equals("PRIMARY"))) {
         output.writeCharSequence("$-1\r\n", UTF_8);
       } else {
         writeReadResult(output, arguments[1], "QUORUM");

@@ -2,9 +2,12 @@ package dev.weir.bench.command;
 
 import dev.weir.bench.BenchConfig;
 import dev.weir.bench.BenchmarkTarget;
+import dev.weir.bench.ProxiedTarget;
 import dev.weir.bench.WeirStore;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirClientBuilder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +44,16 @@ final class ConnectionOptions {
   @Option(names = "--coordinated", description = "Send no request directly to the replicas.")
   boolean coordinated = false;
 
+  @Option(
+      names = "--proxy-port",
+      description =
+          "Send the load as a stock client to a weir proxy on this loopback port, with WEIR_PASSWORD.")
+  @Nullable Integer proxyPort;
+
   BenchmarkTarget connect() {
+    if (proxyPort != null) {
+      BenchConfig.requireRange("--proxy-port", proxyPort, 1, 65_535);
+    }
     BenchConfig.requireRange("--client-threads", clientThreadCount, 0, 256);
     BenchConfig.requireRange("--batch-delay-ms", batchDelayMs, 0, 1000);
     WeirClientBuilder builder =
@@ -53,12 +65,15 @@ final class ConnectionOptions {
             .trustFile(trustFile)
             .maxBatchDelay(Duration.ofNanos((long) (batchDelayMs * 1e6)));
     String password = System.getenv("WEIR_PASSWORD");
-    if (password != null && !password.isEmpty()) {
-      builder.password(password);
-    }
+    password = password == null || password.isEmpty() ? null : password;
+    builder.password(password);
     if (clientThreadCount > 0) {
       builder.eventLoopThreadCount(clientThreadCount);
     }
-    return WeirStore.connect(builder);
+    BenchmarkTarget cluster = WeirStore.connect(builder);
+    return proxyPort == null
+        ? cluster
+        : new ProxiedTarget(
+            cluster, new InetSocketAddress(InetAddress.getLoopbackAddress(), proxyPort), password);
   }
 }
