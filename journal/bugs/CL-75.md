@@ -36,9 +36,10 @@ Those 1,024 were not traced. Each pause was aimed at a running client thread, an
 
 ## What remains
 
-A write that is encoded before the client's next clock reading is still sent after a pause that is shorter than the grace period, although its connection is closed. By reading, so is a queued one after a suspension of the host, which stops the monotonic clock.
+A write that was encoded before a pause of 5 s, and not yet flushed, is now dropped with its connection (`PausedClientTest.sendsNoEncodedWriteOfAProxyAfterAPause`).
+One that is being flushed is still sent after a pause that is shorter than the grace period. So is a queued one after a suspension of the host, which stops the monotonic clock.
 Its key still remembers what replaced it, so this is a late write with an unknown outcome, and not CL-71's loss.
-`PausedClientTest.sendsNoEncodedWriteOfAProxyAfterAPause` is expected to fail.
+`PausedClientTest.sendsNoQueuedWriteOfAProxyAfterASuspension` is expected to fail.
 
-No check in the client can stop the encoded writes, since the pause can follow it ([CL-71](CL-71.md)).
+No check in the client can stop the writes of a flush, since the pause can follow it ([CL-71](CL-71.md)).
 Only the nodes can, with a heartbeat timeout of 5 s for proxies. That needs a new handshake field, and was not built.

@@ -1,6 +1,6 @@
 # CL-84: After a pause of 3 s, a busy proxy fails new writes for 100 ms
 
-Status: open
+Status: fixed
 
 **Found by** the independent tester of the proxy's fixes (a model), on real processes.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** By reading, `Connection.checkStall` counts the client's own pause against its oldest request. It closes every busy connection, and each node then waits 100 ms for its reconnect. The Java client shares that code, and was not run.
 
-**Attempts.** None. Subtracting the blocked time is untried; it must not let the old writes of [CL-75](CL-75.md) through.
+**Fix.** A connection is closed only after it has been stalled for 20 consecutive ticks. A pause is one tick, so the client first reads the replies that wait in its sockets.
+The close had also dropped some of the old writes of [CL-75](CL-75.md), so a proxy now checks a batch's age when it flushes.
 
-**Test.** `paused_proxy_refuses_new_writes.py` is expected to fail.
+**Test.** `PausedClientTest.keepsABusyConnectionAcrossAPauseAboveTheStallTimeout`. It replaces `paused_proxy_refuses_new_writes.py`.

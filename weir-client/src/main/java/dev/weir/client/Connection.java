@@ -38,6 +38,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A live server answers every request within 2 s. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** After a pause of the client, the replies that wait in its sockets get this long. */
+  private static final int MAX_STALL_TICK_COUNT = 20;
+
   /** A node that is only short of CPU time gives results more often than this. */
   private static final long RESULT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -112,10 +115,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long lastReadNanos;
   private long replyStartNanos;
   private int duplicateTickCount;
+  private int stallTickCount;
 
   /** The latest read completed no reply. */
   private boolean isWithinReply;
 
+  private boolean carriesProxyWrites;
   private boolean pingPending;
   private boolean closed;
 
@@ -141,7 +146,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ChannelFuture connecting =
         Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
     channel = connecting.channel();
-    batcher = new WriteBatcher(channel, inFlight, node.health, dispatcher.flushScheduler, dispatcher.counters, dispatcher.config.maxBatchDelayNanos());
+    batcher = new WriteBatcher(channel, inFlight, node.health, dispatcher.flushScheduler, dispatcher.counters, dispatcher.config.maxBatchDelayNanos(), this::closeIfBatchIsStale);
     connecting.addListener(
         result -> {
           if (!result.isSuccess()) {
@@ -232,6 +237,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** A proxy's long pause has failed its writes, so those that it had encoded must not leave. */
+  private void closeIfBatchIsStale(long batchStartNanos) {
+    long nowNanos = System.nanoTime();
+    if (carriesProxyWrites
+        && nowNanos - batchStartNanos >= TimeUnit.MILLISECONDS.toNanos(Heartbeats.MAX_PROXY_PAUSE_MS)
+        && dispatcher.hadLongPauseAfter(batchStartNanos, nowNanos)) {
+      resumePingIndex = inFlight.getNextIndex();
+      close("the client was paused before it flushed a request");
+    }
+  }
+
   boolean mayHaveMissedHeartbeats() {
     return resumePingIndex != NO_INDEX;
   }
@@ -312,6 +328,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Only a proxy's write has {@code receivedNanos}. A long pause has closed its connection. */
   private boolean isStaleWrite(@Nullable Long receivedNanos, long startNanos, long nowNanos) {
+    carriesProxyWrites |= receivedNanos != null;
     return receivedNanos == null
         ? mayBeTooOld(startNanos, nowNanos)
         : mayBeTooOld(receivedNanos, nowNanos)
@@ -504,7 +521,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         isReady()
             ? inFlight.getSendNanos(inFlight.getOldestIndex())
             : openNanos + dispatcher.getBlockedNanos();
-    if (isAwaitingReply() && nowNanos - oldestNanos > stallTimeoutNanos) {
+    boolean isStalled = isAwaitingReply() && nowNanos - oldestNanos > stallTimeoutNanos;
+    stallTickCount = isStalled ? stallTickCount + 1 : 0;
+    if (stallTickCount > MAX_STALL_TICK_COUNT) {
       close("no reply within " + TimeUnit.NANOSECONDS.toMillis(stallTimeoutNanos) + " ms");
     }
   }

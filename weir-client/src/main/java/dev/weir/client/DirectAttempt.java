@@ -125,7 +125,6 @@ final class DirectAttempt<T> {
 
   private boolean lacksVote;
   private boolean isShared;
-  static final boolean TWO = !Boolean.getBoolean("weir.onevalue");
 
   private boolean isRequestInvalid;
   private boolean hasFallenBack;
@@ -202,7 +201,7 @@ final class DirectAttempt<T> {
     operation.directAttemptCount++;
     isShared = firstRole == DirectRole.BOUNDED;
     // With values from two replicas, no two replies that agree need a further round trip.
-    DirectRole secondRole = isShared && TWO ? DirectRole.FETCH : DirectRole.SECONDARY;
+    DirectRole secondRole = isShared ? DirectRole.FETCH : DirectRole.SECONDARY;
     for (int index = 0; index < replicas.size() && !operation.done; index++) {
       DirectRole role = index == 0 ? firstRole : index == 1 ? secondRole : DirectRole.SECONDARY;
       sendCopy(replicas.get(index), role, Urgency.BATCHED, nowNanos);

@@ -44,8 +44,6 @@ final class DirectRouter {
   /** Per connection for writes. Their results have at most 8 KiB each. */
   private static final int MAX_SHARED_READ_COUNT = 8;
 
-  static final boolean SHARES = !Boolean.getBoolean("weir.noshare");
-
   /** Shared, because an overload sheds hundreds of thousands of operations per second. */
   private final RefusedException shedRefusal =
       new RefusedException(ErrorCode.OVERLOADED, "the replicas of this key have no room for it");
@@ -87,7 +85,7 @@ final class DirectRouter {
   <T> boolean trySendSharedRead(
       ClientOperation<T> operation, OperationDispatcher owner, long nowNanos) {
     ReplicaGroup group = router.getGroup(operation.slot);
-    if (!SHARES || !dispatcher.flushScheduler.isBacklogged() || nowNanos - group.suspensionEndNanos < 0) {
+    if (!dispatcher.flushScheduler.isBacklogged() || nowNanos - group.suspensionEndNanos < 0) {
       return false;
     }
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);

@@ -17,9 +17,7 @@ import java.util.concurrent.Executor;
  * which bounds the queue of a congested path. Event loop only.
  */
 final class FlushScheduler {
-  static final int WINDOW_FLUSH_COUNT = Integer.getInteger("weir.window", 24);
-  static final boolean REFUNDS = !Boolean.getBoolean("weir.fixed");
-  static final boolean HOLDS = !Boolean.getBoolean("weir.nohold");
+  static final int WINDOW_FLUSH_COUNT = 24;
 
   /** {@code firstIndex} is the command index of the flush's first request. */
   private record Flush(WriteBatcher batcher, long firstIndex) {
@@ -76,14 +74,12 @@ final class FlushScheduler {
 
   private void runFlushTask() {
     isTaskQueued = false;
-    if (REFUNDS || !isBacklogged()) {
-      window.removeIf(Flush::isAnswered);
-    }
+    window.removeIf(Flush::isAnswered);
     flushBatches(System.nanoTime());
   }
 
   private void flushBatches(long nowNanos) {
-    boolean isBacklogged = HOLDS && isBacklogged();
+    boolean isBacklogged = isBacklogged();
     while (window.size() < WINDOW_FLUSH_COUNT && !queue.isEmpty()) {
       WriteBatcher batcher = queue.remove();
       if (isBacklogged && batcher.isFlushOverdue(nowNanos)) {

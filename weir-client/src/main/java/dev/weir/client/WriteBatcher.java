@@ -7,6 +7,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ final class WriteBatcher {
   private final FlushScheduler scheduler;
   private final ClientCounters counters;
   private final long maxBatchDelayNanos;
+
+  /** Gets the time of a batch's first request before the flush, and may discard the batch. */
+  private final LongConsumer batchValidator;
+
   private final WriteFrameEncoder frameEncoder = new WriteFrameEncoder();
   private @Nullable ByteBuf batch;
   private @Nullable PendingFrame openFrame;
@@ -47,7 +52,9 @@ final class WriteBatcher {
       NodeHealth health,
       FlushScheduler scheduler,
       ClientCounters counters,
-      long maxBatchDelayNanos) {
+      long maxBatchDelayNanos,
+      LongConsumer batchValidator) {
+    this.batchValidator = batchValidator;
     this.channel = channel;
     this.inFlight = inFlight;
     this.health = health;
@@ -191,6 +198,9 @@ final class WriteBatcher {
 
   void flushBatch() {
     isImmediateFlushQueued = false;
+    if (batch != null) {
+      batchValidator.accept(inFlight.getSendNanos(firstUnflushedIndex));
+    }
     ByteBuf output = batch;
     if (output == null) {
       return;

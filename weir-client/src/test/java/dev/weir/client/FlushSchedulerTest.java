@@ -31,7 +31,7 @@ class FlushSchedulerTest {
       channel.freezeTime();
       batcher =
           new WriteBatcher(
-              channel, inFlight, health, scheduler, new ClientCounters(), maxBatchDelayNanos);
+              channel, inFlight, health, scheduler, new ClientCounters(), maxBatchDelayNanos, unused -> {});
       links.add(this);
     }
 

@@ -209,7 +209,6 @@ class PausedClientTest extends ClientTestBase {
 
   /** The pause follows the task that encodes the write, and precedes the flush. */
   @Test
-  @ExpectedToFail("CL-75: only a node can stop a write that a proxy has encoded before its pause")
   void sendsNoEncodedWriteOfAProxyAfterAPause() {
     connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofMinutes(1)));
     Runnable pause =
@@ -230,6 +229,43 @@ class PausedClientTest extends ClientTestBase {
         .join();
 
     assertThat(getAllCommands()).isEmpty();
+    assertThat(client.put(key, VALUE, WriteOptions.NONE).join()).isEqualTo(WriteOutcome.OK);
+  }
+
+  @Test
+  @ExpectedToFail("CL-75: a suspension stops the clock that shows the age of a proxy's write")
+  void sendsNoQueuedWriteOfAProxyAfterASuspension() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+
+    CompletableFuture.supplyAsync(
+            () -> {
+              var options = WriteOptions.NONE.withReceivedNanos(System.nanoTime());
+              CompletableFuture<WriteOutcome> write = client.put(key, VALUE, options);
+              recordPause(2 * Heartbeats.MAX_PROXY_PAUSE_MS, 0);
+              return write.handle((outcome, failure) -> outcome);
+            },
+            client.eventLoops)
+        .join()
+        .join();
+
+    assertThat(getAllCommands()).isEmpty();
+  }
+
+  /** The tick follows the pause, and precedes the reply that the node has sent meanwhile. */
+  @Test
+  void keepsABusyConnectionAcrossAPauseAboveTheStallTimeout() {
+    connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofSeconds(3)));
+    firstNode.replyGate = new CompletableFuture<>();
+    CompletableFuture<WriteOutcome> write = client.put(key, VALUE, WriteOptions.NONE);
+    waitUntil(() -> !firstNode.commands.isEmpty());
+
+    client.eventLoops.execute(
+        () -> new CompletableFuture<Void>().completeOnTimeout(null, 3_100, MILLISECONDS).join());
+    assertFailure(write, OutcomeUnknownException.class, ErrorCode.UNAVAILABLE);
+    CompletableFuture.runAsync(() -> firstNode.replyGate.complete(null), client.eventLoops).join();
+
+    assertThat(client.put(key, VALUE, WriteOptions.NONE).join()).isEqualTo(WriteOutcome.OK);
+    assertThat(firstNode.resetCount).hasValue(0);
   }
 
   /** After the pause, the event loop reads the handshake's replies before it runs its timer. */

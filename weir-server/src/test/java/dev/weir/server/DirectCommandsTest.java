@@ -174,6 +174,21 @@ class DirectCommandsTest extends SharedCluster {
   }
 
   @Test
+  void boundedReadBehindAFrameReturnsOnlySmallValues() throws IOException {
+    writeRecords(createRecord("small", 1, "stored"), createRecord("large", 1, "x".repeat(9_000)));
+
+    client
+        .appendCommand("DIRECT.WRITE", encodeFrame(createRecord("other", 1, "v")))
+        .appendCommand("DIRECT.READ", "small", "BOUNDED")
+        .appendCommand("DIRECT.READ", "large", "BOUNDED")
+        .flush();
+
+    assertThat(client.readReply()).asString().doesNotStartWith("-");
+    assertThat(RespTestClient.asList(client.readReply()).get(5)).asString().contains("stored");
+    assertThat(RespTestClient.asList(client.readReply()).get(5)).isNull();
+  }
+
+  @Test
   void refusesInvalidArguments() throws IOException {
     assertThat(client.callForText("DIRECT.WRITE", "")).startsWith("-ERR malformed frame");
     assertThat(client.callForText("DIRECT.WRITE", encodeFrame(createRecord("k", -1, "v"))))

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyCoalescer {
   /** A commit that takes longer does not delay the other replies further. */
-  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("weir.coalesce", 5));
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final EventLoop loop;
   private final List<Runnable> delayedReplies = new ArrayList<>();
@@ -37,7 +37,7 @@ final class ReplyCoalescer {
   }
 
   void sendReply(Runnable sender) {
-    if (pendingFrameCount == 0 || MAX_DELAY_NANOS == 0) {
+    if (pendingFrameCount == 0) {
       sender.run();
       return;
     }
