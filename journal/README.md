@@ -37,6 +37,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [One event loop](one-event-loop.md), [network batching](network-batching.md) and [cool-down](cool-down.md) | |
 | [Direct requests](direct-requests.md), their [fallback](direct-fallback.md), [frames](write-frames.md) and [compression](value-compression.md) | |
 | [Load never selects a coordinator](client-overload.md) | The changes to coordinators in [client congestion](client-congestion.md) and [client stalls](client-stalls.md) |
+| [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
 | [A batch as the unit of the write path](batched-store-path.md) | |
 | [The storage engine](storage-engine.md), [a full disk](full-disk.md) and [one budget for values](value-budget.md) | |
 | [Sorted runs](sorted-runs.md) | The uncompressed [history of 0.3.0](history-steady-state.md) |

@@ -123,6 +123,7 @@ Commit e7dc1c75 has all 253.
 | [CL-71](bugs/CL-71.md) | `busy_paused_proxy_revives_replaced_write.py` | `PausedClientTest`, `PausedConnectionTest`, `HttpResourcesTest.runsNoPipelinedWriteAfterAPause`, `ProxyTest` |
 | [CL-75](bugs/CL-75.md) | `paused_proxy_runs_writes_queued_behind_reads.py` | `ProxyTest.sendsNoWriteThatWaitedBehindACommandDuringAPause`, `ProxyTest.sendsNoWriteThatWasReceivedAGracePeriodAgo`, `ProxyTest.sendsNoWriteThatWaitedInItsClientDuringAPause` |
 | [CL-82](bugs/CL-82.md) | `long_http_heads_exhaust_heap.py` | `HttpResourcesTest.longHeadsAreBoundedAndDisplaceNoSmallWrite` |
+| [CL-84](bugs/CL-84.md) | `paused_proxy_refuses_new_writes.py` | `PausedClientTest.keepsABusyConnectionAcrossAPauseAboveTheStallTimeout` |
 | [FE-1](bugs/FE-1.md) | `export_skips_keys_after_oversized_key.py` | `ScanTest.skipsNoKeyAfterAnOversizedKeyThatStartsAPartition` |
 | [FE-2](bugs/FE-2.md) | `start_consumer_loses_keys_after_crash.py` | `ChangeFeedTest.startSkipsNoKeyWhoseDeleteACrashUndoes` |
 | [FE-3](bugs/FE-3.md) | `start_consumer_misses_restarted_sequence.py` | `OldWriteTest.startOfTheFeedDeliversAnEarlyRestart` |

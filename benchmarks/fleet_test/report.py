@@ -36,6 +36,7 @@ SHARES = {
     "process_runqueue": "Any thread waits for a core",
     "disk_busy": "Disk busy",
 }
+SERVER_SHARES = tuple(name for name in SHARES if name != "proxy")
 GENERATOR_SHARES = ("process", "proxy", "outside", "steal", "idle", "process_runqueue")
 RATES = ("replica_writes", "hint_writes", "syncs", "socket_writes", "peer_frames", "peer_bytes", "disk_kib")
 
@@ -245,7 +246,7 @@ class Report:
                 self.failures.append(f"{run.name}: the fault was incomplete: {evidence}")
         if "healing" in run.intervals:
             self.print_healing(run)
-        self.print_machines(run, "Servers", plan.servers, SHARES, RATES)
+        self.print_machines(run, "Servers", plan.servers, SERVER_SHARES, RATES)
         self.print_machines(run, "Generators", plan.generators, GENERATOR_SHARES, ())
 
     def print_all(self):

@@ -113,7 +113,7 @@ public final class StubCluster {
         }
         case "DIRECT.CLOCK" -> {
           String time = ":" + System.currentTimeMillis() + "\r\n";
-          output.writeCharSequence("*5\r\n:" + node.hashCode() + "\r\n" + time.repeat(3) + ":0\r\n", UTF_8);
+          output.writeCharSequence("*6\r\n:" + node.hashCode() + "\r\n" + time.repeat(3) + ":0\r\n:0\r\n", UTF_8);
         }
         case "KV.GET" -> writeReadResult(output);
         case "INFO" -> RespWriter.writeBulkString(output, ClusterFingerprint.INFO_FIELD + ":stub");

@@ -93,7 +93,10 @@ final class PipelinePool implements AutoCloseable {
               .handler(this)
               .connect(address);
       // A task, because a connect can fail before the first pipeline is encoded.
-      connecting.channel().closeFuture().addListener(unused -> eventLoop.execute(this::handleClose));
+      connecting
+          .channel()
+          .closeFuture()
+          .addListener(unused -> eventLoop.execute(this::handleClose));
     }
 
     void sendPipeline() {

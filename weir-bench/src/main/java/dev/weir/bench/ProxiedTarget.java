@@ -23,6 +23,7 @@ public final class ProxiedTarget implements BenchmarkTarget {
   private static final byte[] WRITER = encodeArgument("WRITER");
   private static final byte[] SEQUENCE = encodeArgument("SEQ");
   private static final byte[] CONTEXT = encodeArgument("CONTEXT");
+  private static final byte[] LATEST = encodeArgument("LATEST");
   private static final byte[] TTL = encodeArgument("TTL");
 
   private final ErrorSampler errorSampler = new ErrorSampler(WeirStore::logError);
@@ -53,6 +54,9 @@ public final class ProxiedTarget implements BenchmarkTarget {
     }
     if (write.ttlSeconds() > 0) {
       Collections.addAll(arguments, TTL, encodeArgument(write.ttlSeconds()));
+    }
+    if (write.latestKey() != null) {
+      Collections.addAll(arguments, LATEST, write.latestKey());
     }
     pool.sendCommand(
         arguments,
@@ -95,9 +99,9 @@ public final class ProxiedTarget implements BenchmarkTarget {
   private static Sibling parseSibling(Reply reply) {
     List<Reply> fields = getElements(reply);
     byte[] value = ((Reply.BulkString) fields.get(0)).bytes();
-    return fields.get(2) instanceof Reply.Int sequence
-        ? new Sibling(value, getText(fields.get(1)), sequence.value())
-        : new Sibling(value, null, dev.weir.client.Sibling.NO_SEQUENCE);
+    return fields.get(1) == Reply.Null.INSTANCE
+        ? new Sibling(value, null, dev.weir.client.Sibling.NO_SEQUENCE)
+        : new Sibling(value, getText(fields.get(1)), Long.parseLong(getText(fields.get(2))));
   }
 
   private static List<Reply> getElements(Reply reply) {

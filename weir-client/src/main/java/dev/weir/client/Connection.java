@@ -146,7 +146,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ChannelFuture connecting =
         Transport.connect(dispatcher.eventLoop, dispatcher.config, node.address, this);
     channel = connecting.channel();
-    batcher = new WriteBatcher(channel, inFlight, node.health, dispatcher.flushScheduler, dispatcher.counters, dispatcher.config.maxBatchDelayNanos(), this::closeIfBatchIsStale);
+    batcher =
+        new WriteBatcher(
+            channel,
+            inFlight,
+            node.health,
+            dispatcher.flushScheduler,
+            dispatcher.counters,
+            dispatcher.config.maxBatchDelayNanos(),
+            this::closeIfBatchIsStale);
     connecting.addListener(
         result -> {
           if (!result.isSuccess()) {
@@ -241,7 +249,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void closeIfBatchIsStale(long batchStartNanos) {
     long nowNanos = System.nanoTime();
     if (carriesProxyWrites
-        && nowNanos - batchStartNanos >= TimeUnit.MILLISECONDS.toNanos(Heartbeats.MAX_PROXY_PAUSE_MS)
+        && nowNanos - batchStartNanos
+            >= TimeUnit.MILLISECONDS.toNanos(Heartbeats.MAX_PROXY_PAUSE_MS)
         && dispatcher.hadLongPauseAfter(batchStartNanos, nowNanos)) {
       resumePingIndex = inFlight.getNextIndex();
       close("the client was paused before it flushed a request");
@@ -302,11 +311,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     inFlightBatchKeyCount = batchKeyCount;
     operation.recordCoordinatorSend(nowNanos);
     writeRequest(
-        operation,
-        operation.sentAttemptCount == 1
-            ? Urgency.BATCHED
-            : Urgency.IMMEDIATE,
-        nowNanos);
+        operation, operation.sentAttemptCount == 1 ? Urgency.BATCHED : Urgency.IMMEDIATE, nowNanos);
     return true;
   }
 

@@ -88,10 +88,11 @@ final class DirectRouter {
     if (!dispatcher.flushScheduler.isBacklogged() || nowNanos - group.suspensionEndNanos < 0) {
       return false;
     }
+    assessReplicas(group, /* isWrite= */ false, nowNanos);
+    skipStarvedReplica(group, nowNanos);
     List<Connection> recipients = new ArrayList<>(REPLICA_COUNT);
-    for (int index = 0; index < Math.min(REPLICA_COUNT, group.replicas.length); index++) {
-      if (ReplicaState.assessNode(group.replicas[index], /* isWrite= */ false, nowNanos)
-          == ReplicaState.READY
+    for (int index = 0; index < REPLICA_COUNT; index++) {
+      if (states[index] == ReplicaState.READY
           && getConnection(group, index).getPendingReadCount() < MAX_SHARED_READ_COUNT) {
         recipients.add(getConnection(group, index));
       }
@@ -142,11 +143,8 @@ final class DirectRouter {
     boolean isOld = nowNanos - operation.startNanos >= dispatcher.config.timeoutNanos() / 4;
     int delayedCount = 0;
     boolean hasBusyReplica = false;
+    assessReplicas(group, isWrite, nowNanos);
     for (int index = 0; index < REPLICA_COUNT; index++) {
-      states[index] =
-          index < group.replicas.length
-              ? ReplicaState.assessNode(group.replicas[index], isWrite, nowNanos)
-              : ReplicaState.UNSUPPORTED;
       if (isOld && states[index] == ReplicaState.CONNECTING) {
         states[index] = ReplicaState.STALLED;
       }
@@ -178,6 +176,15 @@ final class DirectRouter {
       }
     }
     return false;
+  }
+
+  private void assessReplicas(ReplicaGroup group, boolean isWrite, long nowNanos) {
+    for (int index = 0; index < REPLICA_COUNT; index++) {
+      states[index] =
+          index < group.replicas.length
+              ? ReplicaState.assessNode(group.replicas[index], isWrite, nowNanos)
+              : ReplicaState.UNSUPPORTED;
+    }
   }
 
   /** Returns whether a replica is silent, and the best coordinator has recently been so too. */

@@ -64,8 +64,7 @@ final class LateAttempts {
 
   /** Hedges the late coordinated attempts from {@code cursor} on, and returns its next value. */
   private long sendHedges(InFlightTable inFlight, long cursor, long nowNanos) {
-    long delayNanos =
-        dispatcher.hedgePolicy.getDelayNanos() + dispatcher.getFlushIntervalNanos();
+    long delayNanos = dispatcher.hedgePolicy.getDelayNanos() + dispatcher.getFlushIntervalNanos();
     long maxSendNanos = dispatcher.stallDetector.getResendClockNanos() - delayNanos;
     long index = Math.max(cursor, inFlight.getOldestIndex());
     long firstDeferredIndex = Long.MAX_VALUE;

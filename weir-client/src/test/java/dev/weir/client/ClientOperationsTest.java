@@ -219,8 +219,7 @@ class ClientOperationsTest extends ClientTestBase {
     assertAcknowledged(futures);
     long flushCount = client.getStats().flushCount() - initialFlushCount;
     waitForTicks(2);
-    assertThat(flushCount)
-        .isLessThanOrEqualTo(2 + countOtherCommands() - initialOtherCount);
+    assertThat(flushCount).isLessThanOrEqualTo(2 + countOtherCommands() - initialOtherCount);
   }
 
   private long countOtherCommands() {

@@ -31,7 +31,13 @@ class FlushSchedulerTest {
       channel.freezeTime();
       batcher =
           new WriteBatcher(
-              channel, inFlight, health, scheduler, new ClientCounters(), maxBatchDelayNanos, unused -> {});
+              channel,
+              inFlight,
+              health,
+              scheduler,
+              new ClientCounters(),
+              maxBatchDelayNanos,
+              unused -> {});
       links.add(this);
     }
 

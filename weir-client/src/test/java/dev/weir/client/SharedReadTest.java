@@ -29,7 +29,11 @@ class SharedReadTest extends ClientTestBase {
       cluster.nodes.get(index).directReply = ":" + vote + "\r\n";
     }
     connectClient(builder -> builder.eventLoopThreadCount(1));
-    assertAcknowledged(writeToAllNodes());
+    waitUntil(
+        () -> {
+          assertAcknowledged(writeToAllNodes());
+          return cluster.nodes.stream().allMatch(node -> node.frameCount.get() > 0);
+        });
   }
 
   private List<CompletableFuture<WriteOutcome>> writeToAllNodes() {
@@ -66,7 +70,7 @@ class SharedReadTest extends ClientTestBase {
 
   @Test
   void readWithoutWritesKeepsItsOwnConnections() {
-    waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.frameCount.get() > 0));
+    waitForTicks(4);
 
     client.get(key).join();
 

@@ -5,6 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.bench.BenchConfig;
+import dev.weir.bench.BenchRun;
+import dev.weir.bench.ProxiedTarget;
+import dev.weir.bench.Verdict;
+import dev.weir.bench.WeirStore;
 import dev.weir.cli.api.Polling;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.ChangePage;
@@ -32,6 +37,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -485,6 +491,30 @@ class ProxyTest {
         .hasMessageContaining("NOAUTH");
     assertThatThrownBy(() -> startProxy("0.0.0.0:" + (proxyPort + 1), Map.of()))
         .hasMessageEndingWith("needs credentials; set WEIR_PASSWORD or auth.password_file");
+  }
+
+  /** It follows the tests that list all keys. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
+  void benchmarkChecksTheAnswersOfTheProxy() {
+    var config = new BenchConfig();
+    config.writeRate = 300;
+    config.readRate = 300;
+    config.vehicleCount = 50;
+    config.sharedShare = 0.2;
+    config.threadCount = 1;
+    var proxyAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), proxyPort);
+
+    try (var target =
+            new ProxiedTarget(
+                WeirStore.connect("127.0.0.1:" + nodePort, "secret"), proxyAddress, "secret");
+        BenchRun run = BenchRun.start(config, target, "healthy", progress -> {})) {
+      run.waitUntilElapsed(2);
+      run.verifyWrites();
+
+      assertThat(IntStream.of(1, 2).mapToObj(run.getReport()::getVerdict))
+          .allMatch(verdict -> verdict.status() == Verdict.Status.PASS);
+    }
   }
 
   @Test
