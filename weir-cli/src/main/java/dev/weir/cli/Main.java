@@ -10,6 +10,7 @@ import dev.weir.cli.command.DataCommands;
 import dev.weir.cli.command.FaultCommand;
 import dev.weir.cli.command.HostCommand;
 import dev.weir.cli.command.HotKeysCommand;
+import dev.weir.cli.command.ImportCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
@@ -61,6 +62,7 @@ public final class Main {
           RangeCommand.class,
           ScanCommands.Scan.class,
           ScanCommands.ExportCommand.class,
+          ImportCommand.class,
           ChangesCommand.class,
           RepairCommand.class,
           NodeCommand.class,

@@ -183,10 +183,12 @@ class AuthorizationTest {
             createRows(
                 Grantees.WRITERS_OF_A,
                 "PUT /v1/kv/{key} /v1/kv/a:5",
+                "POST /v1/kv /v1/kv {\"key\":\"a:7\",\"value\":1}",
                 "DELETE /v1/kv/{key} /v1/kv/a:6?writer=w&seq=1"),
             createRows(
                 Grantees.WRITERS_OF_A_AND_B,
-                "PUT /v1/kv/{key} /v1/kv/a:%7Bl%7D3?writer=w&seq=1&latest=b:%7Bl%7D3"),
+                "PUT /v1/kv/{key} /v1/kv/a:%7Bl%7D3?writer=w&seq=1&latest=b:%7Bl%7D3",
+                "POST /v1/kv /v1/kv {\"key\":\"a:{l}4\",\"value\":1,\"writer\":\"w\",\"seq\":1,\"latest\":\"b:{l}4\"}"),
             createRows(
                 Grantees.MONITORS,
                 "GET /metrics /metrics",

@@ -83,6 +83,7 @@ public final class DataRoutes {
         .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
         .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
         .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call))
+        .addBatchWriteRoute("/v1/kv", new BatchWriteRoute(service))
         .addListRoute(
             "/v1/kv",
             "key",

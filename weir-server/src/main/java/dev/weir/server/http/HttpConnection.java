@@ -33,6 +33,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Caller caller;
   private @Nullable HttpRequest head;
   private @Nullable HttpError refusal;
+  private @Nullable BatchWriteStream batchWrite;
   private long headBytes;
   private long spentTimeoutNanos;
   private long startedNanos;
@@ -151,9 +153,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     gate.recordMessage();
     if (message.decoderResult().isFailure()) {
       String cause = message.decoderResult().cause().getMessage();
-      refuseAndClose(context, HttpError.createBadRequest("malformed HTTP request: " + cause));
+      HttpError error = HttpError.createBadRequest("malformed HTTP request: " + cause);
+      if (batchWrite != null) {
+        isKeepAlive = false;
+        batchWrite.abandon(error);
+      } else {
+        refuseAndClose(context, error);
+      }
     } else if (message instanceof HttpRequest request) {
       startRequest(context, request);
+    } else if (message instanceof HttpContent content && batchWrite != null) {
+      batchWrite.addContent(content.content(), content instanceof LastHttpContent);
     } else if (message instanceof HttpContent content) {
       if (refusal == null) {
         appendContent(content.content());
@@ -161,13 +171,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (content instanceof LastHttpContent) {
         finishRequest(context);
       } else if (bodyTimer == null) {
-        bodyTimer =
-            context
-                .executor()
-                .scheduleWithFixedDelay(
-                    this::evictSlowBody, BODY_TIMEOUT_MS, BODY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        startBodyTimer(context, this::evictSlowBody);
       }
     }
+  }
+
+  private void startBodyTimer(ChannelHandlerContext context, Runnable check) {
+    bodyTimer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(check, BODY_TIMEOUT_MS, BODY_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
   private void appendContent(ByteBuf content) {
@@ -217,6 +230,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       convertToOriginForm(request);
       match = resources.router().findRoute(request.method().name(), request.uri());
+      boolean isBatch = match.route() instanceof BatchWriteRoute;
+      isWrite |= isBatch;
       usesSloppyQuorum =
           isWrite
               && !(match.parameters().containsKey("writer")
@@ -238,8 +253,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       reservation.release();
       reservation = resources.getBudget(match.access(), request.method().name()).new Reservation();
-      UnsupportedHeaders.checkRequest(request);
-      checkBodySize(bodyBytes);
+      UnsupportedHeaders.checkRequest(request, /* acceptsGzip= */ isBatch);
+      checkBodySize(isBatch ? 0 : bodyBytes);
       long chargedBytes =
           headLength > BodyBudget.GUARANTEED_BYTES ? (long) HEAD_COPY_COUNT * headLength : 0;
       if (match.access() != Access.PUBLIC) {
@@ -250,6 +265,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             isKeepAlive && resources.slots().tryRetainLineBuffer(context.channel(), headLength);
       } else if (hasBody && chargedBytes > 0) {
         throw HttpError.of(ErrorCode.TOOLARGE, "this route takes no body");
+      }
+      if (match.route() instanceof BatchWriteRoute route) {
+        startBatchWrite(context, request, route);
       }
     } catch (HttpError e) {
       refusal = e;
@@ -271,6 +289,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         refuseAndClose(context, refusal);
       }
     }
+  }
+
+  private void startBatchWrite(
+      ChannelHandlerContext context, HttpRequest request, BatchWriteRoute route) {
+    createCall(context, request, new byte[0]).checkParameterNames(BatchWriteRoute.PARAMETER_NAMES);
+    var stream =
+        new BatchWriteStream(
+            new BatchConnection(context, request, route),
+            context.executor(),
+            resources.writeBudget(),
+            UnsupportedHeaders.isGzip(request));
+    batchWrite = stream;
+    startBodyTimer(
+        context,
+        () -> {
+          if (stream.pollEviction()) {
+            context.close();
+          }
+        });
   }
 
   private static int countHeadBytes(HttpRequest request) {
@@ -313,30 +350,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (isWrite && !StaleInputGuard.isInputCurrent(context.channel())) {
       isKeepAlive = false;
       sendReply(context, ABANDONED);
-    } else if (match != null && head != null) {
-      Route route = isRead ? skipIfDisconnected(match.route()) : match.route();
-      runRoute(context, route, head, bytes);
+    } else if (match != null && head != null && match.route() instanceof Route route) {
+      runRoute(context, isRead ? skipIfDisconnected(route) : route, head, bytes);
     }
     head = null;
   }
 
+  private HttpCall createCall(ChannelHandlerContext context, HttpRequest request, byte[] bytes) {
+    Router.Match target = Objects.requireNonNull(match);
+    return new HttpCall(
+        target.parameters(),
+        target.repeatedValues(),
+        request.headers(),
+        bytes,
+        String.valueOf(context.channel().remoteAddress()),
+        Objects.requireNonNull(caller),
+        startedNanos,
+        startedNanos - spentTimeoutNanos,
+        context.channel()::isOpen,
+        gate::isInputOpen);
+  }
+
   private void runRoute(
       ChannelHandlerContext context, Route route, HttpRequest request, byte[] bytes) {
-    Router.Match target = Objects.requireNonNull(match);
-    var call =
-        new HttpCall(
-            target.parameters(),
-            target.repeatedValues(),
-            request.headers(),
-            bytes,
-            String.valueOf(context.channel().remoteAddress()),
-            Objects.requireNonNull(caller),
-            startedNanos,
-            startedNanos - spentTimeoutNanos,
-            context.channel()::isOpen,
-            gate::isInputOpen);
     isRouteRunning = true;
-    CompletableFuture.completedFuture(call)
+    CompletableFuture.completedFuture(createCall(context, request, bytes))
         .thenComposeAsync(route::handle, nodeLoop)
         .thenApply(this::reserveReply)
         .thenCompose(reply -> serializeBody(context, reply))
@@ -361,11 +399,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (!isStreaming) {
       isStreaming = true;
       isKeepAlive = false;
-      HttpResponse response = createResponse(event);
-      response.headers().set("x-accel-buffering", "no"); // nginx would otherwise delay the events.
-      HttpUtil.setTransferEncodingChunked(
-          response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
-      context.write(response);
+      writeStreamHead(context, request, event);
     }
     Route nextEvent = event.nextEvent();
     writeBody(
@@ -380,6 +414,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             context.close();
           }
         });
+  }
+
+  private void writeStreamHead(
+      ChannelHandlerContext context, HttpRequest request, HttpReply reply) {
+    boolean isChunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    isKeepAlive &= isChunked;
+    HttpResponse response = createResponse(reply);
+    response.headers().set("x-accel-buffering", "no"); // nginx would otherwise delay the parts.
+    HttpUtil.setTransferEncodingChunked(response, isChunked);
+    context.write(response);
   }
 
   /** A stream ends when its password is revoked. */
@@ -468,6 +512,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpResponse response = createResponse(reply);
     HttpUtil.setContentLength(response, bytes.length);
     context.write(response);
+    finishResponse(context, bytes);
+  }
+
+  private void finishResponse(ChannelHandlerContext context, byte[] bytes) {
     writeBody(
         context,
         bytes,
@@ -546,6 +594,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     cancelBodyTimer();
+    if (batchWrite != null) {
+      batchWrite.abandon(HttpError.of(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE));
+    }
     // A running route still refers to its bytes. The failed write of its reply releases them.
     if (!isRouteRunning) {
       reservation.release();
@@ -563,5 +614,72 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("closing HTTP connection from {}", context.channel().remoteAddress(), cause);
     context.close();
+  }
+
+  private final class BatchConnection implements BatchWriteStream.Connection {
+    private final ChannelHandlerContext context;
+    private final HttpRequest request;
+    private final BatchWriteRoute route;
+    private boolean hasSentHead;
+
+    BatchConnection(ChannelHandlerContext context, HttpRequest request, BatchWriteRoute route) {
+      this.context = context;
+      this.request = request;
+      this.route = route;
+    }
+
+    @Override
+    public void setReading(boolean isReading) {
+      if (!isReading) {
+        context.channel().config().setAutoRead(false);
+      } else if (!context.channel().config().isAutoRead()) {
+        resumeInput(context);
+      }
+    }
+
+    /** Each group has its own deadline, and is refused once the password is revoked. */
+    @Override
+    public CompletableFuture<Void> writeLines(List<BatchWriteRoute.LineWrite> lines) {
+      if (!Objects.requireNonNull(caller).principal().isCurrent()) {
+        checkAccessAgain(context, request);
+      }
+      if (!StaleInputGuard.isInputCurrent(context.channel())) {
+        throw HttpError.of(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
+      }
+      startedNanos = System.nanoTime();
+      spentTimeoutNanos = 0;
+      return CompletableFuture.completedFuture(createCall(context, request, new byte[0]))
+          .thenComposeAsync(call -> route.writeLines(call, lines), nodeLoop);
+    }
+
+    @Override
+    public void sendResults(byte[] results, Runnable onSent) {
+      sendHeadOnce();
+      context
+          .writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(results)))
+          .addListener(result -> onSent.run());
+    }
+
+    @Override
+    public void finishReply(@Nullable HttpError error) {
+      cancelBodyTimer();
+      batchWrite = null;
+      head = null;
+      match = null;
+      if (error != null) {
+        sendReply(context, error.toReply());
+      } else {
+        sendHeadOnce();
+        finishResponse(context, new byte[0]);
+      }
+    }
+
+    private void sendHeadOnce() {
+      if (!hasSentHead) {
+        hasSentHead = true;
+        writeStreamHead(
+            context, request, HttpReply.ofBytes(200, "application/x-ndjson", new byte[0]));
+      }
+    }
   }
 }

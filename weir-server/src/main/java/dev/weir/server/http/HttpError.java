@@ -45,6 +45,10 @@ public final class HttpError extends RuntimeException {
     return new HttpError(status, code.name(), message);
   }
 
+  String getCode() {
+    return code;
+  }
+
   HttpReply toReply() {
     return HttpReply.ofJson(status, new Body(code, String.valueOf(getMessage())));
   }

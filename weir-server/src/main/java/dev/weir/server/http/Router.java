@@ -27,18 +27,21 @@ public final class Router {
     }
   }
 
+  /** A {@link Route} gets the whole body, and the other handler gets it while it arrives. */
+  sealed interface Handler permits Route, BatchWriteRoute {}
+
   private record Entry(
       Endpoint endpoint,
       Pattern path,
       List<String> parameterNames,
       @Nullable String repeatedName,
       int maxBodyBytes,
-      Route route) {}
+      Handler route) {}
 
   record Match(
       Endpoint endpoint,
       int maxBodyBytes,
-      Route route,
+      Handler route,
       Map<String, byte[]> parameters,
       List<byte[]> repeatedValues) {
     Access access() {
@@ -65,13 +68,17 @@ public final class Router {
     return addEntry("GET", path, repeatedName, Access.CLIENT, 0, route);
   }
 
+  Router addBatchWriteRoute(String path, BatchWriteRoute route) {
+    return addEntry("POST", path, null, Access.CLIENT, 0, route);
+  }
+
   private Router addEntry(
       String method,
       String pathTemplate,
       @Nullable String repeatedName,
       Access access,
       int maxBodyBytes,
-      Route route) {
+      Handler route) {
     Matcher parameters = PATH_PARAMETER.matcher(pathTemplate);
     List<String> names = parameters.results().map(result -> result.group(1)).toList();
     Pattern path =

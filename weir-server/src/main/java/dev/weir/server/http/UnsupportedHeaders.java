@@ -12,7 +12,7 @@ final class UnsupportedHeaders {
   private UnsupportedHeaders() {}
 
   /** Throws {@link HttpError} if the request is refused. */
-  static void checkRequest(HttpRequest request) {
+  static void checkRequest(HttpRequest request, boolean acceptsGzip) {
     if (request.method().equals(HttpMethod.GET)) {
       return;
     }
@@ -23,7 +23,12 @@ final class UnsupportedHeaders {
       }
     }
     checkEncoding(request, "Transfer-Encoding", "chunked");
-    checkEncoding(request, "Content-Encoding", "identity");
+    checkEncoding(
+        request, "Content-Encoding", acceptsGzip && isGzip(request) ? "gzip" : "identity");
+  }
+
+  static boolean isGzip(HttpRequest request) {
+    return request.headers().contains("Content-Encoding", "gzip", /* ignoreCase= */ true);
   }
 
   private static void checkEncoding(HttpRequest request, String name, String supportedValue) {

@@ -63,7 +63,7 @@ class ReplySizeTest {
             nowNanos,
             () -> true,
             () -> true);
-    return cluster.submitCall(host, node -> match.route().handle(call));
+    return cluster.submitCall(host, node -> ((Route) match.route()).handle(call));
   }
 
   private void writeSiblings(String key) {

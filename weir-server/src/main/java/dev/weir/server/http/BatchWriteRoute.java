@@ -1,0 +1,113 @@
+package dev.weir.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.weir.core.request.coordinator.ResultCallback;
+import dev.weir.core.request.coordinator.WriteRequest;
+import dev.weir.core.version.Key;
+import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.data.Arguments;
+import dev.weir.server.data.DataService;
+import dev.weir.server.data.JsonLineParser;
+import dev.weir.server.data.LineBuffer;
+import dev.weir.server.data.RequestException;
+import dev.weir.server.data.WriteArguments;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/kv}: what one line means. {@link BatchWriteStream} moves the lines. */
+record BatchWriteRoute(DataService service) implements Router.Handler {
+  static final Set<String> PARAMETER_NAMES = Set.of();
+
+  private static final List<String> FIELD_NAMES =
+      List.of("key", "value", "delete", "writer", "seq", "context", "ttl", "epoch", "latest");
+  private static final byte[] TRUE = "true".getBytes(US_ASCII);
+
+  /** One line, and then its result. */
+  static final class LineWrite implements ResultCallback<WriteOutcome> {
+    private final long lineNumber;
+    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private @Nullable WriteRequest request;
+    private @Nullable WriteOutcome outcome;
+    private String errorCode = ErrorCode.UNAVAILABLE.name();
+    private String errorMessage = INTERNAL_ERROR_MESSAGE;
+
+    LineWrite(LineBuffer.Line line) {
+      lineNumber = line.number();
+      try {
+        request = JsonLineParser.parseLine(line, BatchWriteRoute::readRequest);
+      } catch (RequestException e) {
+        onFailure(e.getCode(), e.getMessage());
+      }
+    }
+
+    @Override
+    public void onSuccess(WriteOutcome result) {
+      outcome = result;
+      completion.complete(null);
+    }
+
+    @Override
+    public void onFailure(ErrorCode code, String message) {
+      errorCode = code.name();
+      errorMessage = message;
+      completion.complete(null);
+    }
+
+    long getLineNumber() {
+      return lineNumber;
+    }
+
+    void writeResult(JsonGenerator json) throws IOException {
+      json.writeNumberField("line", lineNumber);
+      if (outcome != null) {
+        json.writeStringField("outcome", outcome.name());
+      } else {
+        json.writeStringField("error", errorCode);
+        json.writeStringField("message", errorMessage);
+      }
+    }
+  }
+
+  /** Runs on the node's event loop. The future completes when every line has its result. */
+  CompletableFuture<Void> writeLines(HttpCall call, List<LineWrite> lines) {
+    for (LineWrite line : lines) {
+      if (line.request == null) {
+        continue;
+      }
+      try {
+        call.caller().checkWrite(line.request);
+        service.admitRequest(call.receivedNanos());
+        service.write(line.request, call.receivedNanos(), call.deadlineStartNanos(), line);
+      } catch (RequestException e) {
+        line.onFailure(e.getCode(), e.getMessage());
+      }
+    }
+    return CompletableFuture.allOf(
+        lines.stream().map(line -> line.completion).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static WriteRequest readRequest(JsonLineParser parser) throws IOException {
+    var fields = new byte[FIELD_NAMES.size()][];
+    for (String name; (name = parser.readFieldName()) != null; ) {
+      int index = FIELD_NAMES.indexOf(name);
+      if (index < 0 || fields[index] != null) {
+        throw parser.createFieldError(index < 0 ? "is not one of " + FIELD_NAMES : "is repeated");
+      }
+      fields[index] = name.equals("value") ? parser.readValue() : parser.readBytes();
+    }
+    if (fields[0] == null || (fields[1] == null) != Arrays.equals(fields[2], TRUE)) {
+      throw new RequestException("a line needs a key, and either a value or \"delete\": true");
+    }
+    Key key = Arguments.parseKey(Objects.requireNonNull(fields[0]));
+    return new WriteArguments(fields[3], fields[4], fields[5], fields[6], fields[7], fields[8])
+        .toRequest(key, fields[1]);
+  }
+}
