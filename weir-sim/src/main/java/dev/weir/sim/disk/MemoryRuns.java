@@ -1,5 +1,6 @@
 package dev.weir.sim.disk;
 
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
@@ -115,7 +116,7 @@ final class MemoryRuns implements RunStore {
               .summaryStatistics();
       long costBytes = run.states().values().stream().mapToLong(MemoryRuns::computeCostBytes).sum();
       summaries.add(
-          new RunSummary(run.id(), stamps.getMin(), stamps.getMax(), liveCount, costBytes));
+          new RunSummary(run.id(), stamps.getMin(), stamps.getMax(), liveCount, costBytes, run.states().values().stream().allMatch(HashTree::isHistory)));
     }
     return summaries;
   }

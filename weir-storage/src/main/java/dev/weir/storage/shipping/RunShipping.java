@@ -87,7 +87,7 @@ public final class RunShipping implements RunStore {
         stored.scope.minStampMs(),
         stored.scope.maxStampMs(),
         stored.getLiveCount(),
-        (long) (pageBytes / RunPageReader.BLOCK_FRACTION));
+        (long) (pageBytes / RunPageReader.BLOCK_FRACTION), /* hasOnlyHistory= */ true);
   }
 
   @Override

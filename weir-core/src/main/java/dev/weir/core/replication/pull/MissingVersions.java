@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import java.util.function.ToLongFunction;
 import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.BucketDigest;
@@ -42,45 +43,63 @@ final class MissingVersions {
     }
   }
 
-  private final CountsByTime versionCounts = new CountsByTime();
-  private final CountsByTime missingCounts = new CountsByTime();
-  private final List<ScanRange> valueRanges = new ArrayList<>();
+  /**
+   * Discounts the missing versions of one kind by those of later buckets that the source lacks,
+   * each of which may have replaced one of them.
+   */
+  private static final class Estimator {
+    private final CountsByTime sourceCounts = new CountsByTime();
+    private final CountsByTime localCounts = new CountsByTime();
+    private final ToLongFunction<BucketDigest> counter;
+    private long totalDeficit;
 
-  MissingVersions(List<BucketDigest> sourceBuckets, HashTree localTree) {
-    sourceBuckets.forEach(bucket -> versionCounts.appendBucket(bucket, bucket.versionCount()));
-    var localCounts = new CountsByTime();
-    long fromMs = sourceBuckets.isEmpty() ? Long.MAX_VALUE : sourceBuckets.get(0).startMs();
-    localTree
-        .listBuckets(fromMs, 0)
-        .forEach(bucket -> localCounts.appendBucket(bucket, bucket.versionCount()));
-    for (BucketDifference difference : localTree.findDifferences(sourceBuckets)) {
-      BucketDigest bucket = difference.remote();
-      // Later versions that the source lacks may have replaced the missing ones.
-      long surplusCount =
-          localCounts.sumCountsFrom(bucket.endMs()) - versionCounts.sumCountsFrom(bucket.endMs());
-      long missingCount =
-          Math.max(
-              0,
-              Math.min(difference.missingVersionCount(), bucket.versionCount())
-                  - Math.max(0, surplusCount));
-      missingCounts.appendBucket(bucket, missingCount);
-      if (missingCount > MIN_KEY_FRACTION * bucket.versionCount()) {
-        addValueRange(bucket);
+    Estimator(
+        List<BucketDigest> sourceBuckets,
+        List<BucketDigest> localBuckets,
+        ToLongFunction<BucketDigest> counter) {
+      this.counter = counter;
+      sourceBuckets.forEach(it -> sourceCounts.appendBucket(it, counter.applyAsLong(it)));
+      localBuckets.forEach(it -> localCounts.appendBucket(it, counter.applyAsLong(it)));
+    }
+
+    /** Takes the buckets in order, each with the source's count minus the local one. */
+    long estimateMissingCount(BucketDigest bucket, long countDifference) {
+      long deficit = Math.min(countDifference, counter.applyAsLong(bucket));
+      if (deficit <= 0) {
+        return 0;
       }
+      totalDeficit += deficit;
+      long surplus =
+          localCounts.sumCountsFrom(bucket.endMs()) - sourceCounts.sumCountsFrom(bucket.endMs());
+      return Math.round(deficit * Math.max(0, 1 - (double) Math.max(0, surplus) / totalDeficit));
     }
   }
 
-  private void addValueRange(BucketDigest bucket) {
-    long firstMs = bucket.startMs();
-    long keyCount = bucket.versionCount();
-    int lastIndex = valueRanges.size() - 1;
-    if (lastIndex >= 0 && valueRanges.get(lastIndex).last() + 1 == firstMs) {
-      ScanRange previous = valueRanges.remove(lastIndex);
-      firstMs = previous.first();
-      keyCount += previous.expectedKeyCount();
+  private final CountsByTime versionCounts = new CountsByTime();
+  private final CountsByTime missingCounts = new CountsByTime();
+  private final List<ScanRange> valueRanges;
+
+  MissingVersions(List<BucketDigest> sourceBuckets, HashTree localTree) {
+    sourceBuckets.forEach(bucket -> versionCounts.appendBucket(bucket, bucket.versionCount()));
+    long fromMs = sourceBuckets.isEmpty() ? Long.MAX_VALUE : sourceBuckets.get(0).startMs();
+    List<BucketDigest> localBuckets = localTree.listBuckets(fromMs, 0);
+    var history = new Estimator(sourceBuckets, localBuckets, BucketDigest::historyCount);
+    var others =
+        new Estimator(
+            sourceBuckets, localBuckets, bucket -> bucket.versionCount() - bucket.historyCount());
+    List<BucketDifference> mostlyMissing = new ArrayList<>();
+    for (BucketDifference difference : localTree.findDifferences(sourceBuckets)) {
+      BucketDigest bucket = difference.remote();
+      long missingCount =
+          history.estimateMissingCount(bucket, difference.missingHistoryCount())
+              + others.estimateMissingCount(
+                  bucket, difference.missingVersionCount() - difference.missingHistoryCount());
+      missingCounts.appendBucket(bucket, missingCount);
+      if (missingCount > MIN_KEY_FRACTION * difference.countListedVersions()) {
+        mostlyMissing.add(difference);
+      }
     }
-    valueRanges.add(
-        new ScanRange(ScanRange.Dimension.WRITE_TIME, firstMs, bucket.endMs() - 1, keyCount));
+    valueRanges = ScanRange.selectBuckets(mostlyMissing, difference -> true);
   }
 
   boolean lacksMuchOf(RunSummary run) {

@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * much. Elsewhere it has metadata, and a second request fetches the missing keys.
  *
  * <p>Invariant: once a run is pulled, this node holds or has replaced each of its entries in the
- * ranges that is still live at the source. The scan of the ranges then skips the run.
+ * difference that is still live at the source. The scan of the ranges then skips the run.
  *
  * <p>Deletes come with their metadata. So a pull whose values a low disk refuses can go on without
  * them, and fails at its end.
@@ -50,7 +51,28 @@ final class PagePuller {
    */
   private static final int MAX_VALUE_BYTES_PER_CREDIT = 4;
 
-  private record Comparison(List<ScanRange> ranges, MissingVersions missing) {}
+  /**
+   * Where the local tree differs from the source's. Both lists are sorted.
+   *
+   * @param historyRanges where its {@link HashTree#isHistory history} differs
+   */
+  record Difference(List<ScanRange> ranges, List<ScanRange> historyRanges) {
+    static Difference ofRanges(List<ScanRange> ranges) {
+      return new Difference(ranges, ranges);
+    }
+
+    static Difference ofBuckets(List<BucketDifference> differences, long fromMs) {
+      return new Difference(
+          ScanRange.coverBuckets(differences, fromMs),
+          ScanRange.selectBuckets(differences, it -> !it.hasEqualHistory() && it.remote().endMs() > fromMs));
+    }
+
+    List<ScanRange> getRanges(RunSummary run) {
+      return run.hasOnlyHistory() ? historyRanges : ranges;
+    }
+  }
+
+  private record Comparison(Difference difference, MissingVersions missing) {}
 
   private final PullSession session;
   private final EntryFetcher.Target target;
@@ -71,25 +93,29 @@ final class PagePuller {
   /**
    * Completes as {@link EntryFetcher#fetchMissing} does, for the source's keys in some ranges.
    *
-   * @param findRanges returns the sorted ranges in which the local tree differs from {@code source}
+   * @param findDifference compares the local tree with {@code source}
    */
   CompletableFuture<Void> pullRanges(
-      Description source, Function<HashTree, List<ScanRange>> findRanges) {
+      Description source, Function<HashTree, Difference> findDifference) {
     Supplier<CompletableFuture<Comparison>> compare =
         () ->
             session.readLocalTree(
                 tree ->
                     new Comparison(
-                        findRanges.apply(tree), new MissingVersions(source.buckets(), tree)));
+                        findDifference.apply(tree), new MissingVersions(source.buckets(), tree)));
     return compare
         .get()
         .thenCompose(
             first -> {
-              session.setRemainingKeyCount(countKeys(first.ranges()));
-              List<RunSummary> runs =
-                  source.runs().stream()
-                      .filter(run -> isWorthReading(run, first, source.keyCount()))
-                      .toList();
+              session.setRemainingKeyCount(countKeys(first.difference().ranges()));
+              List<RunSummary> runs = new ArrayList<>();
+              for (RunSummary run : source.runs()) {
+                if (isWorthReading(run, first, source.keyCount())) {
+                  runs.add(run);
+                } else if (overlapsRun(first.difference().ranges(), run)) {
+                  pulledRunIds.add(run.id()); // Its history is equal.
+                }
+              }
               return runs.isEmpty()
                   ? CompletableFuture.completedFuture(first)
                   : Futures.forEachItem(
@@ -99,7 +125,7 @@ final class PagePuller {
                           run -> pullRun(run, first))
                       .thenCompose(pulled -> compare.get());
             })
-        .thenCompose(last -> scanRanges(last.ranges(), last.missing().getValueRanges()))
+        .thenCompose(this::scanRanges)
         .thenRun(this::checkComplete);
   }
 
@@ -110,12 +136,16 @@ final class PagePuller {
   /** A scan by key hash reads only its ranges of a run, and a page request reads all of it. */
   private static boolean isWorthReading(
       RunSummary run, Comparison comparison, long sourceKeyCount) {
-    List<ScanRange> ranges = comparison.ranges();
+    List<ScanRange> ranges = comparison.difference().getRanges(run);
     if (!ranges.isEmpty() && ranges.get(0).dimension() == ScanRange.Dimension.KEY_HASH) {
       return comparison.missing().lacksMuchOf(run) || countKeys(ranges) > sourceKeyCount / 4;
     }
+    return overlapsRun(ranges, run);
+  }
+
+  private static boolean overlapsRun(List<ScanRange> ranges, RunSummary run) {
     return ranges.stream()
-        .anyMatch(range -> range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
+        .anyMatch(range -> range.dimension() == ScanRange.Dimension.WRITE_TIME && range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
   }
 
   /** A low disk takes only the values that it lacks. */
@@ -131,13 +161,14 @@ final class PagePuller {
     return new PageStream(
             comparison.missing().lacksMuchOf(run),
             includesValues ->
-                new PageRequest.RunEntries(run.id(), comparison.ranges(), includesValues),
+                new PageRequest.RunEntries(run.id(), comparison.difference().getRanges(run), includesValues),
             run.costBytes(),
             (run.entryCount() + 1L) * RunPage.ENTRY_COST_BYTES)
         .pullPages();
   }
 
-  private CompletableFuture<Void> scanRanges(List<ScanRange> ranges, List<ScanRange> valueRanges) {
+  private CompletableFuture<Void> scanRanges(Comparison comparison) {
+ List<ScanRange> ranges = comparison.difference().ranges();
     long streamCount =
         Math.min(ScanRange.PARALLEL_RANGE_COUNT, countKeys(ranges) / MIN_STREAM_KEY_COUNT + 1);
     return Futures.forEachItem(
@@ -145,10 +176,11 @@ final class PagePuller {
         Futures.splitList(
             ranges, (int) Math.max(1, (ranges.size() + streamCount - 1) / streamCount)),
         ScanRange.PARALLEL_RANGE_COUNT,
-        part -> unreadable.deferFailure(createScan(part, valueRanges).pullPages()));
+        part -> unreadable.deferFailure(createScan(part, comparison).pullPages()));
   }
 
-  private PageStream createScan(List<ScanRange> ranges, List<ScanRange> valueRanges) {
+  private PageStream createScan(List<ScanRange> ranges, Comparison comparison) {
+ List<ScanRange> valueRanges = comparison.missing().getValueRanges();
     long metadataBytes =
         countKeys(ranges) * PullProtocol.estimateKeyBytes(/* includesValues= */ false);
     long valueCount = Math.min(countKeys(ranges), countKeys(valueRanges));
@@ -156,7 +188,7 @@ final class PagePuller {
         !valueRanges.isEmpty(),
         includesValues ->
             new PageRequest.RangeEntries(
-                ranges, includesValues ? valueRanges : List.of(), List.copyOf(pulledRunIds)),
+                ranges, comparison.difference().historyRanges(), includesValues ? valueRanges : List.of(), List.copyOf(pulledRunIds)),
         metadataBytes + valueCount * PullProtocol.estimateKeyBytes(/* includesValues= */ true),
         metadataBytes);
   }

@@ -31,10 +31,11 @@ record PageRequest(
       implements Selection {}
 
   /**
-   * The keys of {@code ranges}, without the live entries of {@code skippedRunIds}. An entry comes
-   * with its values if its latest stamp is in {@code valueRanges}, and they fit.
+   * The keys of {@code ranges}, without the live entries of {@code skippedRunIds} and the history
+   * outside {@code historyRanges}. An entry comes with its values if its latest stamp is in {@code
+   * valueRanges}, and they fit.
    */
-  record RangeEntries(List<ScanRange> ranges, List<ScanRange> valueRanges, List<Long> skippedRunIds)
+  record RangeEntries(List<ScanRange> ranges, List<ScanRange> historyRanges, List<ScanRange> valueRanges, List<Long> skippedRunIds)
       implements Selection {
     @Override
     public boolean includesValues() {
@@ -119,6 +120,7 @@ record PageRequest(
       output.writeBoolean(run.includesValues());
     } else if (selection instanceof RangeEntries ranges) {
       RANGES.encode(ranges.ranges(), output.writeByte(Kind.RANGES.ordinal()));
+      RANGES.encode(ranges.historyRanges(), output);
       RANGES.encode(ranges.valueRanges(), output);
       RUN_IDS.encode(ranges.skippedRunIds(), output);
     } else {
@@ -131,7 +133,7 @@ record PageRequest(
       case RUN ->
           new RunEntries(Wire.readVarLong(input), RANGES.decode(input), input.readBoolean());
       case RANGES ->
-          new RangeEntries(RANGES.decode(input), RANGES.decode(input), RUN_IDS.decode(input));
+          new RangeEntries(RANGES.decode(input), RANGES.decode(input), RANGES.decode(input), RUN_IDS.decode(input));
       case KEYS -> new KeyEntries(KEYS.decode(input));
     };
   }

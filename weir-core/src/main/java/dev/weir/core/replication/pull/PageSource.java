@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Rpc;
@@ -208,6 +209,9 @@ final class PageSource {
       long valueBytes = 0;
       for (KeyEntry entry : listed) {
         KeyState state = entry.state();
+        if (HashTree.isHistory(state) && !ScanRange.containsEntry(selection.historyRanges(), entry)) {
+          continue;
+        }
         costBytes += PullProtocol.computeTransferCost(entry.key(), state) - state.getValueBytes();
         if (!state.isLoaded()
             && costBytes + state.getValueBytes() <= maxBytes

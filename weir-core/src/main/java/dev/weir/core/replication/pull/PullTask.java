@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import dev.weir.core.replication.pull.PagePuller.Difference;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
@@ -129,7 +130,7 @@ final class PullTask {
     if (session.options.scope() == PullGoal.Scope.ALL_KEYS) {
       var range = new ScanRange(Dimension.KEY_HASH, 0, -1, description.keyCount());
       return createPuller()
-          .pullRanges(description, tree -> List.of(range))
+          .pullRanges(description, tree -> Difference.ofRanges(List.of(range)))
           .thenCompose(result -> session.finishPass(null))
           .thenApply(response -> null);
     }
@@ -173,7 +174,7 @@ final class PullTask {
     List<BucketDigest> buckets = differences.stream().map(BucketDifference::remote).toList();
     return createPuller()
         .pullRanges(
-            description, tree -> ScanRange.coverBuckets(tree.findDifferences(buckets), fromMs))
+            description, tree -> Difference.ofBuckets(tree.findDifferences(buckets), fromMs))
         .thenCompose(result -> session.finishPass(description.getMark()))
         .thenApply(
             response ->
@@ -248,7 +249,7 @@ final class PullTask {
     return createPuller()
         .pullRanges(
             source,
-            tree -> ScanRange.coverLeaves(source.leaves(), tree.copyLeaves(), source.keyCount()));
+            tree -> Difference.ofRanges(ScanRange.coverLeaves(source.leaves(), tree.copyLeaves(), source.keyCount())));
   }
 
   /** A state that compared equal may not have been durable yet. */

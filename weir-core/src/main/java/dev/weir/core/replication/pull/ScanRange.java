@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import java.util.function.Predicate;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.store.KeyEntry;
@@ -61,7 +62,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   static List<ScanRange> coverBuckets(List<BucketDifference> differences, long fromMs) {
     List<ScanRange> ranges = new ArrayList<>();
     long totalKeyCount =
-        differences.stream().mapToLong(difference -> difference.remote().versionCount()).sum();
+        differences.stream().mapToLong(BucketDifference::countListedVersions).sum();
     long maxKeyCount = Math.max(MAX_JOINED_KEY_COUNT, totalKeyCount / PARALLEL_RANGE_COUNT);
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
@@ -69,7 +70,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
         continue;
       }
       long firstMs = Math.max(fromMs, bucket.startMs());
-      long keyCount = bucket.versionCount();
+      long keyCount = difference.countListedVersions();
       int last = ranges.size() - 1;
       if (last >= 0 && ranges.get(last).canJoin(firstMs, maxKeyCount - keyCount)) {
         ScanRange previous = ranges.remove(last);
@@ -77,6 +78,28 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
         keyCount += previous.expectedKeyCount();
       }
       ranges.add(new ScanRange(Dimension.WRITE_TIME, firstMs, bucket.endMs() - 1, keyCount));
+    }
+    return ranges;
+  }
+
+  /** Returns ranges over exactly the sorted {@code differences} that {@code filter} accepts. */
+  static List<ScanRange> selectBuckets(
+      List<BucketDifference> differences, Predicate<BucketDifference> filter) {
+    List<ScanRange> ranges = new ArrayList<>();
+    for (BucketDifference difference : differences) {
+      if (!filter.test(difference)) {
+        continue;
+      }
+      long firstMs = difference.remote().startMs();
+      long keyCount = difference.countListedVersions();
+      int last = ranges.size() - 1;
+      if (last >= 0 && ranges.get(last).last() + 1 == firstMs) {
+        ScanRange previous = ranges.remove(last);
+        firstMs = previous.first();
+        keyCount += previous.expectedKeyCount();
+      }
+      ranges.add(
+          new ScanRange(Dimension.WRITE_TIME, firstMs, difference.remote().endMs() - 1, keyCount));
     }
     return ranges;
   }

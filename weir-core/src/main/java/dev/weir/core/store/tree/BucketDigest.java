@@ -12,10 +12,12 @@ import dev.weir.core.codec.Wire;
  *     {@code hash} of an old bucket on one replica first, but never this. A rebuild that corrects
  *     the tree resets it to {@code hash}, and so does a restart after the partition has dropped
  *     versions.
+ * @param historyCount the part of {@code versionCount} that {@link HashTree#isHistory} accepts
+ * @param historyHash the same part of {@code hash}
  * @param changeSequence the tree's change sequence when a term last entered the bucket
  */
 public record BucketDigest(
-    long startMs, long endMs, long versionCount, long hash, long addedHash, long changeSequence) {
+    long startMs, long endMs, long versionCount, long hash, long addedHash, long historyCount, long historyHash, long changeSequence) {
 
   public static final Codec<BucketDigest> CODEC =
       Codec.of(
@@ -24,6 +26,8 @@ public record BucketDigest(
             Wire.writeVarLong(output, bucket.endMs - bucket.startMs);
             Wire.writeVarLong(output, bucket.versionCount);
             output.writeLong(bucket.hash).writeLong(bucket.addedHash);
+            Wire.writeVarLong(output, bucket.historyCount);
+            output.writeLong(bucket.historyHash);
             Wire.writeVarLong(output, bucket.changeSequence);
           },
           input -> {
@@ -33,6 +37,8 @@ public record BucketDigest(
                 startMs + Wire.readVarLong(input),
                 Wire.readVarLong(input),
                 input.readLong(),
+                input.readLong(),
+                Wire.readVarLong(input),
                 input.readLong(),
                 Wire.readVarLong(input));
           });
@@ -44,15 +50,15 @@ public record BucketDigest(
         endMs,
         versionCount + other.versionCount,
         hash + other.hash,
-        addedHash + other.addedHash,
+        addedHash + other.addedHash, historyCount + other.historyCount, historyHash + other.historyHash,
         Math.max(changeSequence, other.changeSequence));
   }
 
-  BucketDigest withoutHistory() {
-    return new BucketDigest(startMs, endMs, versionCount, hash, hash, changeSequence);
+  BucketDigest resetAdditions() {
+    return new BucketDigest(startMs, endMs, versionCount, hash, hash, historyCount, historyHash, changeSequence);
   }
 
   static BucketDigest ofEmptyRange(long startMs, long endMs) {
-    return new BucketDigest(startMs, endMs, 0, 0, 0, 0);
+    return new BucketDigest(startMs, endMs, 0, 0, 0, 0, 0, 0);
   }
 }

@@ -20,6 +20,9 @@ import java.util.function.UnaryOperator;
  * sibling, or without the knowledge that a sibling was replaced, therefore differs in that
  * version's bucket.
  *
+ * <p>A bucket also sums its {@link #isHistory history} apart. Overwrites keep the other versions of
+ * an old bucket from comparing equal, and would otherwise make each sync list its history too.
+ *
  * <p>Thread ownership: one thread, which the store chooses.
  */
 public final class HashTree {
@@ -32,10 +35,10 @@ public final class HashTree {
   /** The checkpoint format. It keeps the digests, and none of the per-process change tracking. */
   public static final Codec<HashTree> CODEC = Codec.of(HashTree::writeTo, HashTree::readFrom);
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** It lacks {@link BucketDigest#addedHash}. */
-  private static final int FORMAT_VERSION_WITHOUT_HISTORY = 1;
+  /** The first format with {@link BucketDigest#addedHash}. */
+  private static final int ADDITIONS_FORMAT_VERSION = 2;
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
@@ -45,7 +48,7 @@ public final class HashTree {
    * @param bucketTerms the timestamp and the term of each version, in turn
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record KeyTerms(int leafIndex, long leafTerm, long[] bucketTerms) {}
+  public record KeyTerms(int leafIndex, long leafTerm, long[] bucketTerms, boolean isHistory) {}
 
   private final long[] leaves = new long[LEAF_COUNT];
   private final TimeBuckets buckets = new TimeBuckets();
@@ -76,18 +79,24 @@ public final class HashTree {
     for (int i = 0; i < newVersions.size(); i++) {
       long term = computeTerm(key, newVersions.get(i), stateHash);
       leaves[leafIndex] += term;
-      buckets.addTerm(newVersions.get(i).timestampMs(), term, changeSequence);
+      buckets.addTerm(newVersions.get(i).timestampMs(), term, isHistory(newState), changeSequence);
     }
     stateHash = computeStateHash(key, oldState);
     for (int i = 0; i < oldVersions.size(); i++) {
       long term = computeTerm(key, oldVersions.get(i), stateHash);
       leaves[leafIndex] -= term;
-      buckets.removeTerms(oldVersions.get(i).timestampMs(), term, 1);
+      buckets.removeTerms(oldVersions.get(i).timestampMs(), term, 1, isHistory(oldState));
     }
     leaves[leafIndex] += computeMarkerTerm(key, newState) - computeMarkerTerm(key, oldState);
     if (!oldVersions.isEmpty() && !newVersions.isEmpty()) {
       overwriteLog.recordOverwrite(key);
     }
+  }
+
+  /** Returns whether {@code state} is one version with a TTL. Its term determines the result. */
+  public static boolean isHistory(KeyState state) {
+    return state.versions().size() == 1
+        && state.versions().get(0).expiresAtMs() != Version.NEVER_EXPIRES;
   }
 
   /** Does the hashing of an update from the empty state. Any thread. */
@@ -101,7 +110,7 @@ public final class HashTree {
       bucketTerms[i + 1] = computeTerm(key, version, stateHash);
       leafTerm += bucketTerms[i + 1];
     }
-    return new KeyTerms(getLeafIndex(key), leafTerm, bucketTerms);
+    return new KeyTerms(getLeafIndex(key), leafTerm, bucketTerms, isHistory(state));
   }
 
   /** Adds a key that the tree lacks. */
@@ -110,7 +119,7 @@ public final class HashTree {
     markerChangeSequence = terms.bucketTerms().length == 0 ? changeSequence : markerChangeSequence;
     leaves[terms.leafIndex()] += terms.leafTerm();
     for (int i = 0; i < terms.bucketTerms().length; i += 2) {
-      buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], changeSequence);
+      buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], terms.isHistory(), changeSequence);
     }
   }
 
@@ -121,9 +130,9 @@ public final class HashTree {
   /** Removes the keys of {@code sum}, which this tree has created. */
   public void removeTerms(TermSum sum) {
     Arrays.setAll(leaves, index -> leaves[index] - sum.leaves[index]);
-    for (int i = 0; i < sum.bucketStartsMs.length; i++) {
+    for (int i = 0; i < sum.bucketHashes.length; i++) {
       if (sum.versionCounts[i] > 0) {
-        buckets.removeTerms(sum.bucketStartsMs[i], sum.bucketHashes[i], sum.versionCounts[i]);
+        buckets.removeTerms(sum.bucketStartsMs[i / 2], sum.bucketHashes[i], sum.versionCounts[i], /* isHistory= */ i % 2 == 1);
       }
     }
   }
@@ -143,7 +152,7 @@ public final class HashTree {
 
   /** Returns a copy into whose buckets only their present terms have ever entered. */
   public HashTree copyWithoutHistory() {
-    return copyTree(BucketDigest::withoutHistory);
+    return copyTree(BucketDigest::resetAdditions);
   }
 
   private HashTree copyTree(UnaryOperator<BucketDigest> mapper) {
@@ -271,12 +280,14 @@ public final class HashTree {
       Wire.writeVarLong(output, bucket.endMs() - bucket.startMs());
       Wire.writeVarLong(output, bucket.versionCount());
       output.writeLong(bucket.hash()).writeLong(bucket.addedHash());
+      Wire.writeVarLong(output, bucket.historyCount());
+      output.writeLong(bucket.historyHash());
     }
   }
 
   private static HashTree readFrom(ByteBuf input) {
     int formatVersion = input.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION && formatVersion != FORMAT_VERSION_WITHOUT_HISTORY) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IllegalArgumentException("unknown hash tree formatVersion=" + formatVersion);
     }
     var tree = new HashTree();
@@ -286,9 +297,12 @@ public final class HashTree {
       long endMs = startMs + Wire.readVarLong(input);
       long versionCount = Wire.readVarLong(input);
       long hash = input.readLong();
-      long addedHash = formatVersion == FORMAT_VERSION ? input.readLong() : hash;
+      long addedHash = formatVersion >= ADDITIONS_FORMAT_VERSION ? input.readLong() : hash;
+      // All terms of an older tree count as history. Other terms among them only prevent a match.
+      long historyCount = formatVersion == FORMAT_VERSION ? Wire.readVarLong(input) : versionCount;
+      long historyHash = formatVersion == FORMAT_VERSION ? input.readLong() : hash;
       tree.buckets.appendBucket(
-          new BucketDigest(startMs, endMs, versionCount, hash, addedHash, tree.changeSequence));
+          new BucketDigest(startMs, endMs, versionCount, hash, addedHash, historyCount, historyHash, tree.changeSequence));
     }
     return tree;
   }

@@ -13,13 +13,16 @@ import java.util.List;
 public final class TermSum {
   final long[] leaves = new long[HashTree.LEAF_COUNT];
   final long[] bucketStartsMs;
+
+  /** Two elements for each bucket: the sum without its history, and that of its history. */
   final long[] bucketHashes;
+
   final long[] versionCounts;
 
   TermSum(List<BucketDigest> buckets) {
     bucketStartsMs = buckets.stream().mapToLong(BucketDigest::startMs).toArray();
-    bucketHashes = new long[buckets.size()];
-    versionCounts = new long[buckets.size()];
+    bucketHashes = new long[2 * buckets.size()];
+    versionCounts = new long[2 * buckets.size()];
   }
 
   /** The tree held {@code state} when it created this object. */
@@ -28,9 +31,9 @@ public final class TermSum {
     leaves[terms.leafIndex()] += terms.leafTerm();
     for (int i = 0; i < terms.bucketTerms().length; i += 2) {
       int index = Arrays.binarySearch(bucketStartsMs, terms.bucketTerms()[i]);
-      int bucketIndex = index >= 0 ? index : -index - 2;
-      bucketHashes[bucketIndex] += terms.bucketTerms()[i + 1];
-      versionCounts[bucketIndex]++;
+      int sumIndex = 2 * (index >= 0 ? index : -index - 2) + (terms.isHistory() ? 1 : 0);
+      bucketHashes[sumIndex] += terms.bucketTerms()[i + 1];
+      versionCounts[sumIndex]++;
     }
   }
 }

@@ -22,8 +22,10 @@ final class TimeBuckets {
   private static final int VERSION_COUNT = 2;
   private static final int HASH = 3;
   private static final int ADDED_HASH = 4;
-  private static final int CHANGE_SEQUENCE = 5;
-  private static final int FIELD_COUNT = 6;
+  private static final int HISTORY_COUNT = 5;
+  private static final int HISTORY_HASH = 6;
+  private static final int CHANGE_SEQUENCE = 7;
+  private static final int FIELD_COUNT = 8;
 
   /** An overwrite changes a random bucket. With no object to follow, that is one cache miss. */
   private long[] fields = {};
@@ -32,21 +34,25 @@ final class TimeBuckets {
 
   private int mergeThreshold = MAX_BUCKET_COUNT;
 
-  void addTerm(long timestampMs, long term, long changeSequence) {
+  void addTerm(long timestampMs, long term, boolean isHistory, long changeSequence) {
     int offset = findOrInsertBucket(timestampMs) * FIELD_COUNT;
     fields[offset + VERSION_COUNT]++;
     fields[offset + HASH] += term;
     fields[offset + ADDED_HASH] += term;
+    fields[offset + HISTORY_COUNT] += isHistory ? 1 : 0;
+    fields[offset + HISTORY_HASH] += isHistory ? term : 0;
     fields[offset + CHANGE_SEQUENCE] = changeSequence;
     if (bucketCount > mergeThreshold) {
       mergeOldBuckets();
     }
   }
 
-  void removeTerms(long timestampMs, long termSum, long versionCount) {
+  void removeTerms(long timestampMs, long termSum, long versionCount, boolean isHistory) {
     int offset = findOrInsertBucket(timestampMs) * FIELD_COUNT;
     fields[offset + HASH] -= termSum;
     fields[offset + VERSION_COUNT] -= versionCount;
+    fields[offset + HISTORY_COUNT] -= isHistory ? versionCount : 0;
+    fields[offset + HISTORY_HASH] -= isHistory ? termSum : 0;
     if (fields[offset + VERSION_COUNT] == 0) {
       bucketCount--;
       System.arraycopy(
@@ -73,6 +79,8 @@ final class TimeBuckets {
     fields[offset + VERSION_COUNT] = digest.versionCount();
     fields[offset + HASH] = digest.hash();
     fields[offset + ADDED_HASH] = digest.addedHash();
+    fields[offset + HISTORY_COUNT] = digest.historyCount();
+    fields[offset + HISTORY_HASH] = digest.historyHash();
     fields[offset + CHANGE_SEQUENCE] = digest.changeSequence();
   }
 
@@ -86,7 +94,7 @@ final class TimeBuckets {
         getField(index, END_MS),
         getField(index, VERSION_COUNT),
         getField(index, HASH),
-        getField(index, ADDED_HASH),
+        getField(index, ADDED_HASH), getField(index, HISTORY_COUNT), getField(index, HISTORY_HASH),
         getField(index, CHANGE_SEQUENCE));
   }
 
@@ -139,7 +147,7 @@ final class TimeBuckets {
               new BucketDifference(
                   bucket,
                   remote.addedHash() == local.addedHash(),
-                  remote.versionCount() - local.versionCount()));
+                  remote.versionCount() - local.versionCount(), remote.historyHash() == local.historyHash(), remote.historyCount() - local.historyCount()));
         }
       }
       first = end;

@@ -13,8 +13,8 @@ class BucketTrackerTest {
   private static int findPullRound(int overwritesPerRound, int missingVersionCount) {
     var tracker = new BucketTracker(0);
     for (int round = 1; round < 50; round++) {
-      var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 1);
-      var difference = new BucketDifference(bucket, false, missingVersionCount);
+      var bucket = new BucketDigest(0, 1024, 10_000 - round * overwritesPerRound, round, 0, 0, 0, 1);
+      var difference = new BucketDifference(bucket, false, missingVersionCount, true, 0);
       tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), false, 0);
       if (!tracker.getConfirmedBuckets().isEmpty()) {
         return round;
@@ -36,7 +36,7 @@ class BucketTrackerTest {
   @Test
   void pullsFromPeerThatIsBehindWithinSixtyRounds() {
     var tracker = new BucketTracker(0);
-    var difference = new BucketDifference(new BucketDigest(0, 1024, 10, 1, 0, 1), false, -1_000);
+    var difference = new BucketDifference(new BucketDigest(0, 1024, 10, 1, 0, 0, 0, 1), false, -1_000, true, 0);
     for (int round = 0; round < 60; round++) {
       tracker.recordRound(new Cursor(0, 1, 1), List.of(difference), true, 0);
     }

@@ -109,7 +109,7 @@ class HashTreeTest {
     assertThat(decoded.findDifferences(tree.listBuckets(0, 0))).isEmpty();
     assertThat(tree.copy().encode()).isEqualTo(bytes);
     bytes[0]++;
-    assertThatThrownBy(() -> HashTree.decode(bytes)).hasMessageContaining("formatVersion=3");
+    assertThatThrownBy(() -> HashTree.decode(bytes)).hasMessageContaining("formatVersion=4");
   }
 
   @Test
