@@ -122,10 +122,11 @@ public final class RunPageReader {
         if (isExpiredSegment.test(block.getSegmentId())) {
           addEntry(
               entry.getKey(),
-              KeyStateCodec.METADATA.toBytes(state.mapVersions(Version::toExpired)),
+              KeyStateCodec.METADATA.toBytes(state.mapVersions(RunPageReader::expireVersion)),
               PageWriter.NO_BLOCK,
               0);
-        } else if (!includesValues) {
+        } else if (!includesValues || state.versions().get(0).isUnconfirmed()) {
+          // A row's uptime means nothing to the receiver. Its fetch by key gets the copy's age.
           addEntry(entry.getKey(), encodedState, PageWriter.NO_BLOCK, 0);
         } else if (isTaken || tryTakeBlock(block, maxBytes)) {
           unfinishedBlockCount += isTaken ? 0 : 1;
@@ -145,6 +146,11 @@ public final class RunPageReader {
       }
     }
     return nextIndex;
+  }
+
+  private static Version expireVersion(Version version) {
+    Version expired = version.toExpired();
+    return version.isUnconfirmed() ? expired.withCopyAge(-version.getTtlMs()) : expired;
   }
 
   private boolean tryTakeBlock(BlockAddress block, long maxBytes) {

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ships the runs of a second store to the store of the fixture. */
 class RunShippingTest extends RunTestBase {
@@ -168,10 +167,7 @@ class RunShippingTest extends RunTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ST-54: a run's page has the stored uptimes, which the receiver cannot decode",
-      withExceptions = AssertionError.class)
-  void runPageCarriesTheAgeOfAnUnconfirmedCopy() {
+  void shippedRunCarriesTheAgeOfAnUnconfirmedCopy() {
     Key key = flushUnconfirmedReport(/* ageMs= */ 20_000);
 
     shipRuns();

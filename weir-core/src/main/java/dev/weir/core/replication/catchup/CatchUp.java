@@ -94,7 +94,7 @@ public final class CatchUp {
 
   /** The syncs of one partition at one placement epoch. */
   private static final class Attempt {
-    final long placementEpoch;
+    final Placement placement;
 
     /** By source: when its latest completed sync began. */
     final Map<NodeId, Long> syncStartTimesNanos = new HashMap<>();
@@ -104,8 +104,21 @@ public final class CatchUp {
 
     int failureCount;
 
-    Attempt(long placementEpoch) {
-      this.placementEpoch = placementEpoch;
+    Attempt(Placement placement) {
+      this.placement = placement;
+    }
+
+    /**
+     * Returns whether {@code next} only readmits a replica. That moves no data, so the second copy
+     * of each earlier write is still where a completed sync has looked for it.
+     */
+    boolean isOnlyReadmission(Placement next) {
+      return next.epoch() == placement.epoch() + 1
+          && placement.inSync().excluded() != null
+          && next.inSync().excluded() == null
+          && placement.transfer() == null
+          && next.transfer() == null
+          && next.replicas().equals(placement.replicas());
     }
   }
 
@@ -463,12 +476,16 @@ public final class CatchUp {
   }
 
   private Attempt getAttempt(int partitionIndex) {
-    long placementEpoch = context.getPlacement(partitionIndex).epoch();
-    Attempt attempt = attempts.get(partitionIndex);
-    if (attempt == null || attempt.placementEpoch != placementEpoch) {
-      attempt = new Attempt(placementEpoch);
-      attempts.put(partitionIndex, attempt);
+    Placement placement = context.getPlacement(partitionIndex);
+    Attempt previous = attempts.get(partitionIndex);
+    if (previous != null && previous.placement.epoch() == placement.epoch()) {
+      return previous;
     }
+    var attempt = new Attempt(placement);
+    if (previous != null && previous.isOnlyReadmission(placement)) {
+      attempt.syncStartTimesNanos.putAll(previous.syncStartTimesNanos);
+    }
+    attempts.put(partitionIndex, attempt);
     return attempt;
   }
 
@@ -497,7 +514,7 @@ public final class CatchUp {
   private CompletableFuture<Long> runSync(int partitionIndex, NodeId source, Attempt attempt) {
     PullOptions options =
         PullOptions.of(WorkClass.CATCH_UP)
-            .withMinPlacementEpoch(attempt.placementEpoch)
+            .withMinPlacementEpoch(attempt.placement.epoch())
             .withBlocksQuorum(blocksQuorum(partitionIndex))
             .withCancellation(() -> !isCurrent(partitionIndex, attempt));
 
@@ -564,7 +581,7 @@ public final class CatchUp {
 
   /** A source at a later epoch means that this node's list of replicas is out of date. */
   private static boolean isAtEpoch(PullResult result, Attempt attempt) {
-    return result.sourcePlacementEpoch() == attempt.placementEpoch;
+    return result.sourcePlacementEpoch() == attempt.placement.epoch();
   }
 
   /**

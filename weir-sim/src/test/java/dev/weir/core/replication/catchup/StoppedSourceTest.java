@@ -9,7 +9,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erased replica syncs from one source, which stops before the other source is reachable. */
 class StoppedSourceTest {
@@ -24,9 +23,6 @@ class StoppedSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ME-90: a readmission discards the completed sync from the stopped source",
-      withExceptions = AssertionError.class)
   void catchUpFinishesIfTheSourceStopsBeforeTheThirdReplicaIsReadmitted() {
     for (long stopDelayMs = 0; stopDelayMs < 1_000; stopDelayMs += 110) {
       checkCatchUp(/* nodeCount= */ 5, stopDelayMs);
