@@ -150,9 +150,18 @@ inline clear_process_state() {
 #define SEES_CLONE_CLAIM (durable_view[CLONED_NODE] > clone_claim_view)
 #endif
 
+/* A catch-up keeps its syncs if the view only readmits a replica. A sole source stands for two, so it is not kept. */
+#define IS_ONLY_READMISSION(next) \
+  ((next) == durable_view[node] + 1 && OWN.excluded && !views[next].excluded && !OWN.target && !views[next].target)
+#define KEEPS_SYNCS(next) \
+  (IS_ONLY_READMISSION(next) && HAS(OWN.replicas & ~caught_up & ~(claimed & OWN.excluded), node))
+
 inline save_view(new_view) {
+  if
+  :: KEEPS_SYNCS(new_view) -> REMOVE(claimed, node)
+  :: else -> clear_process_state()
+  fi;
   durable_view[node] = new_view;
-  clear_process_state();
   if
   :: !HAS(OWNERS(OWN), node) ->
     REMOVE(caught_up, node);
