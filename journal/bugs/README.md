@@ -58,7 +58,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ST-51](ST-51.md) | A replay merges a refused write whose refusal record is corrupt | fixed |
 | [ST-52](ST-52.md) | A node without partitions never ends the hold of its skipped writes | fixed |
 | [ST-53](ST-53.md) | A forced removal beside 0.3.0 raises a false `DATA_LOSS` on a node with skipped writes | fixed |
-| [ST-54](ST-54.md) | An unconfirmed value that is copied from a sorted run loses its age | open |
+| [ST-54](ST-54.md) | An unconfirmed value that is copied from a sorted run loses its age | fixed |
 | [VE-1](VE-1.md) | A skipped sequence check let a superseded context remove a key's only value | fixed |
 | [VE-2](VE-2.md) | Four acknowledged writes left a key empty | fixed |
 | [VE-3](VE-3.md) | An old context removes a restarted sequence under the writer floor | fixed |
@@ -361,7 +361,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-87](ME-87.md) | A late report of a stopped clone turns a forced removal into a false `DATA_LOSS` | redefined |
 | [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
 | [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | the false `DATA_LOSS` is redefined; the needless catch-up is open |
-| [ME-90](ME-90.md) | A readmission discards an erased replica's completed sync, and its catch-up stalls | open |
+| [ME-90](ME-90.md) | A readmission discards an erased replica's completed sync, and its catch-up stalls | fixed |
 | [ME-91](ME-91.md) | A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS` | open |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
