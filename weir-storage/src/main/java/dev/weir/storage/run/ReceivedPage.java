@@ -46,6 +46,9 @@ public final class ReceivedPage {
   private final List<KeyEntry> entries = new ArrayList<>();
   private final List<Row> rows = new ArrayList<>();
 
+  /** For each entry, the stamp of its only version, or -1. */
+  private final long[] stampsMs;
+
   /** Returns about the heap that the constructor will take. */
   public static long estimateHeapBytes(RunPage page) {
     try {
@@ -75,6 +78,13 @@ public final class ReceivedPage {
         output.put(decodeBlock(block));
       }
       readRows(entryCount, valueBlocks);
+      stampsMs = new long[entries.size()];
+      Arrays.setAll(
+          stampsMs,
+          i ->
+              entries.get(i).state().versions().size() == 1
+                  ? entries.get(i).state().versions().get(0).timestampMs()
+                  : -1);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IOException("malformed page: " + e.getMessage(), e);
     }
@@ -139,13 +149,6 @@ public final class ReceivedPage {
     if (entries.isEmpty()) {
       return equalIndexes;
     }
-    long[] stampsMs = new long[entries.size()];
-    Arrays.setAll(
-        stampsMs,
-        i ->
-            entries.get(i).state().versions().size() == 1
-                ? entries.get(i).state().versions().get(0).timestampMs()
-                : -1);
     LongSummaryStatistics stamps =
         Arrays.stream(stampsMs).filter(stampMs -> stampMs >= 0).summaryStatistics();
     long firstHash = entries.get(0).key().getOrderHash();
@@ -222,6 +225,11 @@ public final class ReceivedPage {
       scope = scope.merge(RunScope.of(partitionIndex, entry.state()));
     }
     return output.finishRun(scope);
+  }
+
+  /** Takes the indexes of entries with one version. Returns {@link Long#MAX_VALUE} for none. */
+  public long findOldestStampMs(BitSet indexes) {
+    return indexes.stream().mapToLong(i -> stampsMs[i]).min().orElse(Long.MAX_VALUE);
   }
 
   /** Returns the length of the values that the page has of the entries at {@code indexes}. */

@@ -34,9 +34,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores pages of other stores' runs as runs. A batch of pages is written and synced on the import
  * thread. Each then becomes visible in one task, which logs an {@link ImportRecord} and marks the
- * entries dead whose keys have appeared meanwhile.
+ * entries dead whose keys have appeared meanwhile. The thread writes the next batch in that time.
  *
- * <p>Invariant: the segments of an open output are pinned once they are in the table. Event loop
+ * <p>Invariant: an output's segments are pinned from their entry into the table until it is closed
+ * and its runs are logged. Event loop
  * only; the import thread owns the outputs while it writes a batch.
  */
 public final class RunImporter {
@@ -142,6 +143,7 @@ public final class RunImporter {
         new Request(
             partitionIndex, page, window, absentIndexes, costBytes, new CompletableFuture<>());
     queue.add(request);
+    hasBacklog = isRunning;
     if (!isRunning) {
       startBatch();
     }
@@ -192,39 +194,36 @@ public final class RunImporter {
   private void runBatch(List<Request> batch) {
     hasBacklog = !queue.isEmpty();
     batch.forEach(request -> diskSpace.chargeBytes(request.costBytes()));
-    CompletableFuture<Void> committed =
+    Futures.detachFuture(
+        resources.loop,
         resources
             .importThread
             .call(() -> writeRuns(batch))
-            .thenCompose(
-                runs -> {
-                  outputsByWindow.values().forEach(this::registerSegments);
-                  return Futures.awaitAll(
-                      runs.stream()
-                          .map(
-                              run ->
-                                  CompletableFuture.runAsync(
-                                      () -> commitRun(run), resources.loop::executeBackground))
-                          .toList());
-                });
-    Futures.detachFuture(
-        resources.loop,
-        committed.handle(
-            (unused, failure) -> {
-              if (failure != null) {
-                LOG.warn(
-                    "cannot import runs, so their keys move one by one: {}",
-                    resources.translateFailure(failure).getMessage());
-                batch.forEach(request -> request.result().complete(new BitSet()));
-              }
-              closeOutputs(
-                  output ->
-                      failure != null
-                          || outputsByWindow.size() > MAX_OPEN_OUTPUT_COUNT
-                          || output.files.getFileBytes() >= resources.segments.getSegmentBytes());
-              startBatch();
-              return null;
-            }));
+            .handle(
+                (runs, failure) -> {
+                  if (failure == null) {
+                    outputsByWindow.values().forEach(this::registerSegments);
+                    runs.forEach(this::queueCommit);
+                  } else {
+                    LOG.warn(
+                        "cannot import runs, so their keys move one by one: {}",
+                        resources.translateFailure(failure).getMessage());
+                    batch.forEach(request -> request.result().complete(new BitSet()));
+                  }
+                  closeOutputs(
+                      output ->
+                          failure != null
+                              || outputsByWindow.size() > MAX_OPEN_OUTPUT_COUNT
+                              || output.files.getFileBytes() >= resources.segments.getSegmentBytes());
+                  startBatch();
+                  return null;
+                }));
+  }
+
+  private void queueCommit(WrittenRun run) {
+    Output output = Objects.requireNonNull(outputsByWindow.get(run.request().window()));
+    var imported = new ImportRecord(run.stored(), output.segments);
+    resources.loop.executeBackground(() -> commitRun(run, imported));
   }
 
   /** Blocks. */
@@ -262,7 +261,7 @@ public final class RunImporter {
     }
   }
 
-  private void commitRun(WrittenRun run) {
+  private void commitRun(WrittenRun run, ImportRecord imported) {
     List<KeyEntry> entries = run.entries();
     List<PartitionKey> keys = KeyIndex.listPartitionKeys(run.request().partitionIndex(), entries);
     BitSet absentIndexes =
@@ -291,8 +290,6 @@ public final class RunImporter {
       result.complete(importedIndexes);
       return;
     }
-    Output output = Objects.requireNonNull(outputsByWindow.get(run.request().window()));
-    var imported = new ImportRecord(run.stored(), output.segments);
     resources.records.appendImport(log, imported);
     imported.addRun(
         resources.segments, index, liveEntries, liveTerms, resources.logWriter.getLastSequence());
@@ -309,7 +306,8 @@ public final class RunImporter {
       Output output = outputs.next();
       if (isSelected.test(output)) {
         outputs.remove();
-        output.pinnedSegments.forEach(segment -> resources.segments.unpinSegment(segment.id()));
+        // Background tasks run in order, so this follows the queued commits.
+        resources.loop.executeBackground(() -> output.pinnedSegments.forEach(segment -> resources.segments.unpinSegment(segment.id())));
         if (output.pinnedSegments.isEmpty()) {
           // After a failure, the next start deletes the files.
           Futures.detachFuture(

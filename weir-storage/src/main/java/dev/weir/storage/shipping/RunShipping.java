@@ -224,16 +224,12 @@ public final class RunShipping implements RunStore {
     remainingIndexes.andNot(decoded.equalIndexes());
     long valueBytes = Math.min(maxValueBytes, page.countValueBytes(remainingIndexes));
     long reservedBytes = reservation.tryAddBytes(valueBytes) ? valueBytes : 0;
-    return resources.pageThreads.call(
-        () ->
-            new ImportResult(
-                importedIndexes.cardinality(),
-                importedIndexes.stream()
-                    .mapToLong(
-                        i -> page.getEntries().get(i).state().versions().get(0).timestampMs())
-                    .min()
-                    .orElse(Long.MAX_VALUE),
-                page.loadEntries(remainingIndexes, reservedBytes)));
+    int importedCount = importedIndexes.cardinality();
+    long oldestStampMs = page.findOldestStampMs(importedIndexes);
+    return remainingIndexes.isEmpty()
+        ? CompletableFuture.completedFuture(new ImportResult(importedCount, oldestStampMs, List.of()))
+        : resources.pageThreads.call(
+            () -> new ImportResult(importedCount, oldestStampMs, page.loadEntries(remainingIndexes, reservedBytes)));
   }
 
   @Override

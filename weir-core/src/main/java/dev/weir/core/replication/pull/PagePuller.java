@@ -254,6 +254,7 @@ final class PagePuller {
               includesValues ? PullProtocol.FETCH : PullProtocol.SCAN,
               request,
               maxBytes,
+              response -> computeHeldBytes(response, maxBytes),
               response -> {
                 session.checkLocalState();
                 if (response.page() == null
@@ -264,7 +265,7 @@ final class PagePuller {
                 unreadable.recordError(response.readError());
                 nextCursor = response.requirePage().nextCursor();
                 arrival.complete(null);
-                return storePage(response.requirePage(), maxBytes);
+                return storePage(response.requirePage(), computeHeldBytes(response, maxBytes));
               })
           .thenCompose(unloaded -> forEachPart(unloaded, PagePuller.this::fetchEntries));
     }
@@ -288,6 +289,12 @@ final class PagePuller {
                             return missing;
                           }));
     }
+  }
+
+  /** A scan fills {@code maxBytes} with values before it compresses them, and they must all load. */
+  private static long computeHeldBytes(PageRequest.Response response, long maxBytes) {
+    RunPage page = response.page();
+    return page == null ? 0 : Math.min(maxBytes, Math.max(page.getCostBytes(), page.valueBytes() == 0 ? 0 : maxBytes / MAX_VALUE_BYTES_PER_CREDIT));
   }
 
   private CompletableFuture<Void> forEachPart(

@@ -128,13 +128,32 @@ final class PullCredits {
         long costBytes,
         Supplier<CompletableFuture<R>> call,
         Function<R, CompletableFuture<T>> consumer) {
+      return runRequest(costBytes, call, response -> costBytes, consumer);
+    }
+
+    /** As above, but from its arrival on a response holds only {@code responseBytes} of them. */
+    <R, T> CompletableFuture<T> runRequest(
+        long costBytes,
+        Supplier<CompletableFuture<R>> call,
+        ToLongFunction<R> responseBytes,
+        Function<R, CompletableFuture<T>> consumer) {
       var waiter = new Waiter(costBytes, new CompletableFuture<>());
+      Waiter[] holder = {waiter};
       CompletableFuture<T> result =
           waiter
               .admission()
               .thenCompose(admitted -> measureRoundTrip(call))
-              .thenCompose(consumer)
-              .whenComplete((value, failure) -> releaseBytes(waiter));
+              .thenCompose(
+                  response -> {
+                    long heldBytes = responseBytes.applyAsLong(response);
+                    if (heldBytes < waiter.getBoundedBytes()) {
+                      releaseBytes(waiter);
+                      holder[0] = new Waiter(heldBytes, waiter.admission());
+                      addHeldBytes(holder[0], 1);
+                    }
+                    return consumer.apply(response);
+                  })
+              .whenComplete((value, failure) -> releaseBytes(holder[0]));
       waiters.add(waiter);
       source.admitWaiters();
       return result;

@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import java.util.function.ToLongFunction;
 import static dev.weir.core.replication.pull.PullProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.context.NodeContext;
@@ -51,9 +52,20 @@ final class SourceClient {
       Q request,
       long costBytes,
       Function<R, CompletableFuture<T>> consumer) {
+    return callInWindow(method, request, costBytes, response -> costBytes, consumer);
+  }
+
+  /** As above, but the response holds only {@code responseBytes} of them. */
+  <Q, R, T> CompletableFuture<T> callInWindow(
+      RpcMethod<Q, R> method,
+      Q request,
+      long costBytes,
+      ToLongFunction<R> responseBytes,
+      Function<R, CompletableFuture<T>> consumer) {
     return credits.runRequest(
         costBytes,
         () -> node.rpc().call(sourceId, method, request, PullProtocol.computeTimeoutMs(costBytes)),
+        responseBytes,
         consumer);
   }
 
