@@ -1,7 +1,7 @@
 package dev.weir.core.store;
 
-import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.codec.Codec;
+import dev.weir.core.store.tree.HashTree;
 
 /**
  * Describes a run of a {@link RunStore}.
@@ -10,7 +10,12 @@ import dev.weir.core.codec.Codec;
  * @param hasOnlyHistory whether {@link HashTree#isHistory} accepts every entry
  */
 public record RunSummary(
-    long id, long minStampMs, long maxStampMs, int entryCount, long costBytes, boolean hasOnlyHistory) {
+    long id,
+    long minStampMs,
+    long maxStampMs,
+    int entryCount,
+    long costBytes,
+    boolean hasOnlyHistory) {
   public static final Codec<RunSummary> CODEC =
       Codec.of(
           (run, output) ->
@@ -19,12 +24,14 @@ public record RunSummary(
                   .writeLong(run.minStampMs)
                   .writeLong(run.maxStampMs)
                   .writeInt(run.entryCount)
-                  .writeLong(run.costBytes).writeBoolean(run.hasOnlyHistory),
+                  .writeLong(run.costBytes)
+                  .writeBoolean(run.hasOnlyHistory),
           input ->
               new RunSummary(
                   input.readLong(),
                   input.readLong(),
                   input.readLong(),
                   input.readInt(),
-                  input.readLong(), input.readBoolean()));
+                  input.readLong(),
+                  input.readBoolean()));
 }

@@ -1,6 +1,5 @@
 package dev.weir.sim.disk;
 
-import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ApplyResult;
@@ -10,6 +9,7 @@ import dev.weir.core.store.RunPage;
 import dev.weir.core.store.RunStore;
 import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.KeyStateCodec;
@@ -116,7 +116,13 @@ final class MemoryRuns implements RunStore {
               .summaryStatistics();
       long costBytes = run.states().values().stream().mapToLong(MemoryRuns::computeCostBytes).sum();
       summaries.add(
-          new RunSummary(run.id(), stamps.getMin(), stamps.getMax(), liveCount, costBytes, run.states().values().stream().allMatch(HashTree::isHistory)));
+          new RunSummary(
+              run.id(),
+              stamps.getMin(),
+              stamps.getMax(),
+              liveCount,
+              costBytes,
+              run.states().values().stream().allMatch(HashTree::isHistory)));
     }
     return summaries;
   }

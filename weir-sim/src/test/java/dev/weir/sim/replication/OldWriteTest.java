@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that return after the watermark has passed them, from disks, hints and clients. */
 class OldWriteTest extends SingleKeyScenario {
-  private static final int CORRECTION_MESSAGE_ID = 57;
+  private static final int CORRECTION_MESSAGE_ID = 81;
 
   OldWriteTest() {
     super(5);
@@ -401,7 +401,7 @@ class OldWriteTest extends SingleKeyScenario {
         () -> replicas.stream().noneMatch(host -> fixture.getValues(host, KEY).isEmpty()), TIMEOUT);
   }
 
-  /** The marker has no version above the watermark, and the exchange's correction is lost. */
+  /** The marker has no version above the watermark, and all corrections are lost for a while. */
   @Test
   void replicaThatMissedAMarkerDropsTheValueThatItCovers() {
     fixture.storeState(KEY, createWrite("other", 1, fixture.getNowMs()), first, second, third);

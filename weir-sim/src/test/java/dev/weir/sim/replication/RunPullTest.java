@@ -2,8 +2,10 @@ package dev.weir.sim.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.replication.RepairStatus;
 import dev.weir.core.replication.pull.PullOptions;
 import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
@@ -20,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node lacks more history than a few pages hold. */
 public class RunPullTest {
@@ -34,14 +37,25 @@ public class RunPullTest {
         .setting("tombstone.grace_ms", Long.toString(RepairFixture.GRACE_MS));
   }
 
+  private static KeyState createReport(long stampMs) {
+    Dot dot = RepairFixture.createWrite("vehicle", 1, stampMs).versions().get(0).dot();
+    return KeyState.ofWrite(
+        Version.ofValue(dot, stampMs, stampMs + TTL_MS, "report".getBytes(StandardCharsets.UTF_8)),
+        VersionVector.EMPTY);
+  }
+
+  private static void syncFromFirst(RepairFixture fixture) {
+    fixture.cluster.callNode(
+        fixture.third,
+        node ->
+            node.getRepair()
+                .getPuller()
+                .syncFrom(0, fixture.first.getId(), PullOptions.of(WorkClass.CATCH_UP)));
+  }
+
   public static void storeHistory(RepairFixture fixture, SimulatedHost... hosts) {
     for (int i = 0; i < KEY_COUNT; i++) {
-      long stampMs = fixture.getNowMs() - i;
-      Dot dot = RepairFixture.createWrite("vehicle", 1, stampMs).versions().get(0).dot();
-      Version report =
-          Version.ofValue(
-              dot, stampMs, stampMs + TTL_MS, "report".getBytes(StandardCharsets.UTF_8));
-      fixture.storeState("report" + i, KeyState.ofWrite(report, VersionVector.EMPTY), hosts);
+      fixture.storeState("report" + i, createReport(fixture.getNowMs() - i), hosts);
     }
     fixture.runSeconds(0.1);
   }
@@ -56,16 +70,38 @@ public class RunPullTest {
         .getNetwork()
         .setFrameListener(frame -> pageCount += frame[0] == RepairFixture.FETCH_MESSAGE_ID ? 1 : 0);
 
-    fixture.cluster.callNode(
-        fixture.third,
-        node ->
-            node.getRepair()
-                .getPuller()
-                .syncFrom(0, fixture.first.getId(), PullOptions.of(WorkClass.CATCH_UP)));
+    syncFromFirst(fixture);
 
     assertThat(pageCount).isPositive();
     assertThat(RepairFixture.getStatus(fixture.third).keysRepaired()).isEqualTo(KEY_COUNT);
     assertThat(RepairFixture.getStatus(fixture.third).keysScanned()).isLessThan(KEY_COUNT * 3 / 2);
+  }
+
+  /** The keys without a TTL share the buckets of the history. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsOnlyTheHistoryOfBucketsInWhichItDiffers(boolean lacksReport) {
+    var fixture = new RepairFixture(configureCluster());
+    fixture.disableExchange();
+    long nowMs = fixture.getNowMs();
+    storeHistory(fixture, fixture.first, fixture.third);
+    int latestCount = KEY_COUNT / 100;
+    for (int i = 0; i < latestCount; i++) {
+      KeyState latest = RepairFixture.createWrite("vehicle", 1, nowMs - 100L * i);
+      fixture.storeState("latest" + i, latest, fixture.first);
+    }
+    if (lacksReport) {
+      fixture.storeState("late", createReport(nowMs), fixture.first);
+    }
+    fixture.runSeconds(0.1);
+
+    syncFromFirst(fixture);
+
+    RepairStatus status = RepairFixture.getStatus(fixture.third);
+    int missingCount = latestCount + (lacksReport ? 1 : 0);
+    long listedReportCount = lacksReport ? nowMs % HashTree.BUCKET_WIDTH_MS + 1 : 0;
+    assertThat(status.keysRepaired()).isEqualTo(missingCount);
+    assertThat(status.keysScanned()).isEqualTo(missingCount + listedReportCount);
   }
 
   @ParameterizedTest
@@ -79,12 +115,7 @@ public class RunPullTest {
         .getHosts()
         .forEach(host -> host.getDisk().enableAnomaly(SimulatedDisk.Anomaly.RUN_FAULT));
 
-    fixture.cluster.callNode(
-        fixture.third,
-        node ->
-            node.getRepair()
-                .getPuller()
-                .syncFrom(0, fixture.first.getId(), PullOptions.of(WorkClass.CATCH_UP)));
+    syncFromFirst(fixture);
 
     assertThat(fixture.third.getStore().getKeyCount(0)).isEqualTo(KEY_COUNT);
   }

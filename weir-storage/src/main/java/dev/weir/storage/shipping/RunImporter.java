@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * entries dead whose keys have appeared meanwhile. The thread writes the next batch in that time.
  *
  * <p>Invariant: an output's segments are pinned from their entry into the table until it is closed
- * and its runs are logged. Event loop
- * only; the import thread owns the outputs while it writes a batch.
+ * and its runs are logged. Event loop only; the import thread owns the outputs while it writes a
+ * batch.
  */
 public final class RunImporter {
   private static final Logger LOG = LoggerFactory.getLogger(RunImporter.class);
@@ -214,7 +214,8 @@ public final class RunImporter {
                       output ->
                           failure != null
                               || outputsByWindow.size() > MAX_OPEN_OUTPUT_COUNT
-                              || output.files.getFileBytes() >= resources.segments.getSegmentBytes());
+                              || output.files.getFileBytes()
+                                  >= resources.segments.getSegmentBytes());
                   startBatch();
                   return null;
                 }));
@@ -307,7 +308,10 @@ public final class RunImporter {
       if (isSelected.test(output)) {
         outputs.remove();
         // Background tasks run in order, so this follows the queued commits.
-        resources.loop.executeBackground(() -> output.pinnedSegments.forEach(segment -> resources.segments.unpinSegment(segment.id())));
+        resources.loop.executeBackground(
+            () ->
+                output.pinnedSegments.forEach(
+                    segment -> resources.segments.unpinSegment(segment.id())));
         if (output.pinnedSegments.isEmpty()) {
           // After a failure, the next start deletes the files.
           Futures.detachFuture(

@@ -87,7 +87,8 @@ public final class RunShipping implements RunStore {
         stored.scope.minStampMs(),
         stored.scope.maxStampMs(),
         stored.getLiveCount(),
-        (long) (pageBytes / RunPageReader.BLOCK_FRACTION), /* hasOnlyHistory= */ true);
+        (long) (pageBytes / RunPageReader.BLOCK_FRACTION),
+        /* hasOnlyHistory= */ true);
   }
 
   @Override
@@ -227,9 +228,14 @@ public final class RunShipping implements RunStore {
     int importedCount = importedIndexes.cardinality();
     long oldestStampMs = page.findOldestStampMs(importedIndexes);
     return remainingIndexes.isEmpty()
-        ? CompletableFuture.completedFuture(new ImportResult(importedCount, oldestStampMs, List.of()))
+        ? CompletableFuture.completedFuture(
+            new ImportResult(importedCount, oldestStampMs, List.of()))
         : resources.pageThreads.call(
-            () -> new ImportResult(importedCount, oldestStampMs, page.loadEntries(remainingIndexes, reservedBytes)));
+            () ->
+                new ImportResult(
+                    importedCount,
+                    oldestStampMs,
+                    page.loadEntries(remainingIndexes, reservedBytes)));
   }
 
   @Override

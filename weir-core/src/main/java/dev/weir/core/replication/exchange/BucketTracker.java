@@ -153,11 +153,13 @@ final class BucketTracker {
     boolean waitsForPeer =
         isPeerBehind
             && mismatches.values().stream().noneMatch(it -> it.hasLasted(PEER_BEHIND_ROUND_COUNT));
-    // The surplus of a peer that is behind is mostly versions that this node has replaced. No summary
+    // The surplus of a peer that is behind is mostly versions that this node has replaced. No
+    // summary
     // has the buckets that the peer lacks entirely, so its key count stands for them.
     boolean isPeerStale =
         waitsForPeer
-            && differences.stream().mapToLong(BucketDifference::missingVersionCount).sum() <= Math.max(0, -keyDeficit);
+            && differences.stream().mapToLong(BucketDifference::missingVersionCount).sum()
+                <= Math.max(0, -keyDeficit);
     long resolvedSequence = position.changeSequence();
     Map<Long, Mismatch> nextMismatches = new HashMap<>();
     List<BucketDigest> confirmed = new ArrayList<>();

@@ -2,7 +2,6 @@ package dev.weir.core.replication.exchange;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.catchup.CatchUp;
-import dev.weir.core.replication.exchange.ExchangeProtocol.Correction;
 import dev.weir.core.replication.exchange.ExchangeProtocol.Cursor;
 import dev.weir.core.replication.exchange.ExchangeProtocol.Summary;
 import dev.weir.core.replication.pull.PartitionPuller;
@@ -13,11 +12,8 @@ import dev.weir.core.replication.watermark.Watermarks;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
-import dev.weir.core.store.KeyEntry;
-import dev.weir.core.store.MetadataLimit;
 import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.BucketDigest;
-import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,8 +45,6 @@ public final class Exchange {
   /** Bounds one summary's size and its step. */
   private static final int MAX_SUMMARY_PARTITION_COUNT = 64;
 
-  private static final int MAX_CORRECTION_KEY_COUNT = 1024;
-
   private final RepairContext context;
   private final EventLoop loop;
   private final PartitionPuller sync;
@@ -72,7 +66,6 @@ public final class Exchange {
     this.source =
         new ExchangeSource(
             context,
-            sync,
             index -> isBehind(index) || (!catchUp.isCaughtUp(index) && sync.isRecovering(index)));
     context.partitions().addResetListener(trackers::remove);
   }
@@ -292,7 +285,8 @@ public final class Exchange {
       tracker.lag.recordRound(requestNanos, tracker.getUnresolvedBucketsMs());
     }
     if (tracker.isBehind()) {
-      startPull(tracker, () -> syncDifference(partitionIndex, peer));
+      startPull(
+          tracker, () -> sync.syncDifference(partitionIndex, peer, createOptions(partitionIndex)));
     }
   }
 
@@ -306,46 +300,5 @@ public final class Exchange {
       Futures.detachFuture(
           loop, pull.get().whenComplete((result, failure) -> tracker.endPull(failure == null)));
     }
-  }
-
-  /**
-   * Also tells the peer of siblings that it holds although they were replaced. Its own pulls can
-   * miss that for a key that this node keeps overwriting, and so moving to newer buckets.
-   */
-  private CompletableFuture<Void> syncDifference(int partitionIndex, NodeId peer) {
-    List<KeyEntry> corrections = new ArrayList<>();
-    var limit = new MetadataLimit();
-    return sync.syncDifference(
-            partitionIndex,
-            peer,
-            createOptions(partitionIndex),
-            (entry, local) -> {
-              if (corrections.size() < MAX_CORRECTION_KEY_COUNT
-                  && !limit.isReached()
-                  && holdsReplacedSibling(entry.state(), local)) {
-                corrections.add(new KeyEntry(entry.key(), local));
-                limit.addState(local);
-              }
-            })
-        .thenRun(
-            () -> {
-              if (!corrections.isEmpty()) {
-                context
-                    .node()
-                    .messenger()
-                    .send(
-                        peer,
-                        ExchangeProtocol.CORRECT,
-                        new Correction(partitionIndex, corrections));
-              }
-            });
-  }
-
-  private static boolean holdsReplacedSibling(KeyState remote, KeyState local) {
-    return remote.versions().size() > 1
-        && remote.versions().stream()
-            .anyMatch(
-                version ->
-                    local.vector().covers(version) && local.findVersion(version.dot()) == null);
   }
 }

@@ -3,10 +3,8 @@ package dev.weir.core.replication.exchange;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.MessageSafety;
-import dev.weir.core.net.MessageType;
 import dev.weir.core.net.RpcMethod;
 import dev.weir.core.net.TrafficClass;
-import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.tree.BucketDigest;
 import java.util.List;
 
@@ -30,11 +28,7 @@ final class ExchangeProtocol {
       boolean isBehind,
       List<BucketDigest> buckets) {}
 
-  /** The sender's metadata of keys in which the receiver holds a sibling that was replaced. */
-  record Correction(int partitionIndex, List<KeyEntry> entries) {}
-
   private static final Codec<List<BucketDigest>> BUCKETS = Codec.listOf(BucketDigest.CODEC);
-  private static final Codec<List<KeyEntry>> ENTRIES = Codec.listOf(KeyEntry.METADATA_CODEC);
 
   private static final Codec<Cursor> CURSOR =
       Codec.of(
@@ -76,18 +70,6 @@ final class ExchangeProtocol {
           MessageSafety.REPAIR,
           Codec.listOf(CURSOR),
           Codec.listOf(SUMMARY));
-
-  static final MessageType<Correction> CORRECT =
-      new MessageType<>(
-          57,
-          TrafficClass.BACKGROUND,
-          MessageSafety.REPAIR,
-          Codec.of(
-              (correction, output) -> {
-                Wire.writeVarLong(output, correction.partitionIndex());
-                ENTRIES.encode(correction.entries(), output);
-              },
-              input -> new Correction(Wire.readVarInt(input), ENTRIES.decode(input))));
 
   private ExchangeProtocol() {}
 }

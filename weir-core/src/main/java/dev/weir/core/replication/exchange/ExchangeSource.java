@@ -1,10 +1,8 @@
 package dev.weir.core.replication.exchange;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.exchange.ExchangeProtocol.Correction;
 import dev.weir.core.replication.exchange.ExchangeProtocol.Cursor;
 import dev.weir.core.replication.exchange.ExchangeProtocol.Summary;
-import dev.weir.core.replication.pull.PartitionPuller;
 import dev.weir.core.replication.pull.RepairContext;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
@@ -26,24 +24,17 @@ import java.util.function.IntPredicate;
 final class ExchangeSource {
   private record Changes(HashTree liveTree, long changeSequence, List<BucketDigest> buckets) {}
 
-  /** A dropped correction is repeated when the key changes, or else found by this node's pull. */
-  private static final int MAX_RUNNING_CORRECTION_COUNT = 64;
-
   private final RepairContext context;
-  private final PartitionPuller sync;
   private final IntPredicate isBehind;
   private final Set<NodeId> waitingPeers = new HashSet<>();
-  private int runningCorrectionCount;
 
-  ExchangeSource(RepairContext context, PartitionPuller sync, IntPredicate isBehind) {
+  ExchangeSource(RepairContext context, IntPredicate isBehind) {
     this.isBehind = isBehind;
     this.context = context;
-    this.sync = sync;
   }
 
   void start() {
     context.node().rpc().register(ExchangeProtocol.SUMMARIZE, this::summarizePartitions);
-    context.node().messenger().register(ExchangeProtocol.CORRECT, this::applyCorrection);
   }
 
   private CompletableFuture<List<Summary>> summarizePartitions(NodeId peer, List<Cursor> cursors) {
@@ -93,18 +84,6 @@ final class ExchangeSource {
                       isBehind.test(partitionIndex),
                       changes.buckets()));
             });
-  }
-
-  private void applyCorrection(NodeId peer, Correction correction) {
-    if (isOwned(correction.partitionIndex())
-        && runningCorrectionCount < MAX_RUNNING_CORRECTION_COUNT) {
-      runningCorrectionCount++;
-      Futures.detachFuture(
-          context.loop(),
-          sync.fetchMissing(
-                  correction.partitionIndex(), peer, correction.entries(), WorkClass.COMPARISON)
-              .whenComplete((result, failure) -> runningCorrectionCount--));
-    }
   }
 
   boolean isOwned(int partitionIndex) {

@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import java.util.function.ToLongFunction;
 import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.BucketDigest;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Estimates by write time how much of a source's copy this node lacks. Immutable. */
 final class MissingVersions {

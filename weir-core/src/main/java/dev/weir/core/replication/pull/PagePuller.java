@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
@@ -8,6 +7,7 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.RunPage;
 import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.StoreException;
+import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
@@ -64,7 +64,8 @@ final class PagePuller {
     static Difference ofBuckets(List<BucketDifference> differences, long fromMs) {
       return new Difference(
           ScanRange.coverBuckets(differences, fromMs),
-          ScanRange.selectBuckets(differences, it -> !it.hasEqualHistory() && it.remote().endMs() > fromMs));
+          ScanRange.selectBuckets(
+              differences, it -> !it.hasEqualHistory() && it.remote().endMs() > fromMs));
     }
 
     List<ScanRange> getRanges(RunSummary run) {
@@ -145,7 +146,11 @@ final class PagePuller {
 
   private static boolean overlapsRun(List<ScanRange> ranges, RunSummary run) {
     return ranges.stream()
-        .anyMatch(range -> range.dimension() == ScanRange.Dimension.WRITE_TIME && range.first() <= run.maxStampMs() && range.last() >= run.minStampMs());
+        .anyMatch(
+            range ->
+                range.dimension() == ScanRange.Dimension.WRITE_TIME
+                    && range.first() <= run.maxStampMs()
+                    && range.last() >= run.minStampMs());
   }
 
   /** A low disk takes only the values that it lacks. */
@@ -161,14 +166,15 @@ final class PagePuller {
     return new PageStream(
             comparison.missing().lacksMuchOf(run),
             includesValues ->
-                new PageRequest.RunEntries(run.id(), comparison.difference().getRanges(run), includesValues),
+                new PageRequest.RunEntries(
+                    run.id(), comparison.difference().getRanges(run), includesValues),
             run.costBytes(),
             (run.entryCount() + 1L) * RunPage.ENTRY_COST_BYTES)
         .pullPages();
   }
 
   private CompletableFuture<Void> scanRanges(Comparison comparison) {
- List<ScanRange> ranges = comparison.difference().ranges();
+    List<ScanRange> ranges = comparison.difference().ranges();
     long streamCount =
         Math.min(ScanRange.PARALLEL_RANGE_COUNT, countKeys(ranges) / MIN_STREAM_KEY_COUNT + 1);
     return Futures.forEachItem(
@@ -180,7 +186,7 @@ final class PagePuller {
   }
 
   private PageStream createScan(List<ScanRange> ranges, Comparison comparison) {
- List<ScanRange> valueRanges = comparison.missing().getValueRanges();
+    List<ScanRange> valueRanges = comparison.missing().getValueRanges();
     long metadataBytes =
         countKeys(ranges) * PullProtocol.estimateKeyBytes(/* includesValues= */ false);
     long valueCount = Math.min(countKeys(ranges), countKeys(valueRanges));
@@ -188,7 +194,10 @@ final class PagePuller {
         !valueRanges.isEmpty(),
         includesValues ->
             new PageRequest.RangeEntries(
-                ranges, comparison.difference().historyRanges(), includesValues ? valueRanges : List.of(), List.copyOf(pulledRunIds)),
+                ranges,
+                comparison.difference().historyRanges(),
+                includesValues ? valueRanges : List.of(),
+                List.copyOf(pulledRunIds)),
         metadataBytes + valueCount * PullProtocol.estimateKeyBytes(/* includesValues= */ true),
         metadataBytes);
   }
@@ -291,10 +300,18 @@ final class PagePuller {
     }
   }
 
-  /** A scan fills {@code maxBytes} with values before it compresses them, and they must all load. */
+  /**
+   * A scan fills {@code maxBytes} with values before it compresses them, and they must all load.
+   */
   private static long computeHeldBytes(PageRequest.Response response, long maxBytes) {
     RunPage page = response.page();
-    return page == null ? 0 : Math.min(maxBytes, Math.max(page.getCostBytes(), page.valueBytes() == 0 ? 0 : maxBytes / MAX_VALUE_BYTES_PER_CREDIT));
+    return page == null
+        ? 0
+        : Math.min(
+            maxBytes,
+            Math.max(
+                page.getCostBytes(),
+                page.valueBytes() == 0 ? 0 : maxBytes / MAX_VALUE_BYTES_PER_CREDIT));
   }
 
   private CompletableFuture<Void> forEachPart(

@@ -35,7 +35,11 @@ record PageRequest(
    * outside {@code historyRanges}. An entry comes with its values if its latest stamp is in {@code
    * valueRanges}, and they fit.
    */
-  record RangeEntries(List<ScanRange> ranges, List<ScanRange> historyRanges, List<ScanRange> valueRanges, List<Long> skippedRunIds)
+  record RangeEntries(
+      List<ScanRange> ranges,
+      List<ScanRange> historyRanges,
+      List<ScanRange> valueRanges,
+      List<Long> skippedRunIds)
       implements Selection {
     @Override
     public boolean includesValues() {
@@ -133,7 +137,11 @@ record PageRequest(
       case RUN ->
           new RunEntries(Wire.readVarLong(input), RANGES.decode(input), input.readBoolean());
       case RANGES ->
-          new RangeEntries(RANGES.decode(input), RANGES.decode(input), RANGES.decode(input), RUN_IDS.decode(input));
+          new RangeEntries(
+              RANGES.decode(input),
+              RANGES.decode(input),
+              RANGES.decode(input),
+              RUN_IDS.decode(input));
       case KEYS -> new KeyEntries(KEYS.decode(input));
     };
   }

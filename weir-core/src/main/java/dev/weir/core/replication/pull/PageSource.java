@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Rpc;
@@ -14,6 +13,7 @@ import dev.weir.core.store.RunPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
+import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
@@ -209,7 +209,8 @@ final class PageSource {
       long valueBytes = 0;
       for (KeyEntry entry : listed) {
         KeyState state = entry.state();
-        if (HashTree.isHistory(state) && !ScanRange.containsEntry(selection.historyRanges(), entry)) {
+        if (HashTree.isHistory(state)
+            && !ScanRange.containsEntry(selection.historyRanges(), entry)) {
           continue;
         }
         costBytes += PullProtocol.computeTransferCost(entry.key(), state) - state.getValueBytes();

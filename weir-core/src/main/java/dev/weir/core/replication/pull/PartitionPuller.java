@@ -89,11 +89,7 @@ public final class PartitionPuller {
   public CompletableFuture<PullResult> syncFrom(
       int partitionIndex, NodeId source, PullOptions options) {
     EntryFetcher fetcher = getFetcher(options.workClass());
-    var goal =
-        new PullGoal(
-            source,
-            options,
-            session -> new PullTask(session, fetcher, (entry, local) -> {}).runSync());
+    var goal = new PullGoal(source, options, session -> new PullTask(session, fetcher).runSync());
     return addGoal(partitionIndex, goal);
   }
 
@@ -178,15 +174,9 @@ public final class PartitionPuller {
   /**
    * As {@link #syncFrom}, for a caller that repeats it every round. While the store refuses
    * repaired keys, it fails without a request.
-   *
-   * @param observer receives at least each listed entry that differs from its local state, with
-   *     that
    */
   public CompletableFuture<PullResult> syncDifference(
-      int partitionIndex,
-      NodeId source,
-      PullOptions options,
-      BiConsumer<KeyEntry, KeyState> observer) {
+      int partitionIndex, NodeId source, PullOptions options) {
     EntryFetcher fetcher = getFetcher(options.workClass());
     return addGoal(
         partitionIndex,
@@ -197,7 +187,7 @@ public final class PartitionPuller {
               if (fetcher.isBackingOff() && !fetcher.refusedListings.isDue(session.target)) {
                 fetcher.checkStoreAccepts();
               }
-              return new PullTask(session, fetcher, observer).runSync();
+              return new PullTask(session, fetcher).runSync();
             }));
   }
 

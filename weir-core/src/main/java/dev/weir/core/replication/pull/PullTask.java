@@ -1,26 +1,19 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.replication.pull.PagePuller.Difference;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.replication.pull.PagePuller.Difference;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
 import dev.weir.core.replication.pull.PullProtocol.SourceState;
 import dev.weir.core.replication.pull.ScanRange.Dimension;
-import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.runtime.Futures;
-import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.BucketDigest;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
-import dev.weir.core.version.KeyState;
-import dev.weir.core.version.Version;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 
 /**
  * The pull for one {@link PullGoal}.
@@ -38,14 +31,12 @@ final class PullTask {
 
   private final PullSession session;
   private final EntryFetcher fetcher;
-  private final BiConsumer<KeyEntry, KeyState> observer;
   private final RepairContext context;
   private final int partitionIndex;
-  private final Set<Key> corrections = new LinkedHashSet<>();
+  private final Corrections corrections;
 
-  /** {@code observer} is as for {@link PagePuller}. */
-  PullTask(PullSession session, EntryFetcher fetcher, BiConsumer<KeyEntry, KeyState> observer) {
-    this.observer = observer.andThen(this::recordCorrection);
+  PullTask(PullSession session, EntryFetcher fetcher) {
+    this.corrections = new Corrections(session);
     this.session = session;
     this.fetcher = fetcher;
     this.context = session.context;
@@ -67,7 +58,7 @@ final class PullTask {
               }
               return checkForOldWrites(source)
                   .thenCompose(result -> runPasses(description))
-                  .thenCompose(result -> offerCorrections())
+                  .thenCompose(result -> corrections.offerKeys())
                   .thenCompose(result -> syncStore(description))
                   .thenApply(
                       result -> {
@@ -249,7 +240,9 @@ final class PullTask {
     return createPuller()
         .pullRanges(
             source,
-            tree -> Difference.ofRanges(ScanRange.coverLeaves(source.leaves(), tree.copyLeaves(), source.keyCount())));
+            tree ->
+                Difference.ofRanges(
+                    ScanRange.coverLeaves(source.leaves(), tree.copyLeaves(), source.keyCount())));
   }
 
   /** A state that compared equal may not have been durable yet. */
@@ -263,66 +256,11 @@ final class PullTask {
     return context.partitions().getCompleteTimeMs(partitionIndex) < source.watermarkMs();
   }
 
-  /**
-   * Records a value that only a marker without a recent version replaces. The source finds no such
-   * marker by time, so it must get it before the watermark passes the value.
-   */
-  private void recordCorrection(KeyEntry entry, KeyState local) {
-    if (session.options.workClass() != WorkClass.WATERMARK) {
-      return;
-    }
-    for (Version version : entry.state().versions()) {
-      if (version.kind() == Version.Kind.VALUE
-          && version.timestampMs() >= session.getLocalWatermarkMs()
-          && local.findVersion(version.dot()) == null
-          && local.vector().covers(version)
-          && local.versions().stream().allMatch(it -> it.timestampMs() < version.horizonMs())) {
-        corrections.add(entry.key());
-        return;
-      }
-    }
-  }
-
-  private CompletableFuture<Void> offerCorrections() {
-    return corrections.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : Futures.repeatUntilDone(
-            context.loop(),
-            () -> {
-              List<Key> keys = corrections.stream().limit(ScanRange.MAX_PAGE_KEY_COUNT).toList();
-              return session
-                  .submitStep(
-                      keys.size() * PullProtocol.METADATA_COST_BYTES,
-                      () -> context.store().readMetadata(partitionIndex, keys))
-                  .thenCompose(
-                      states -> {
-                        keys.subList(0, states.size()).forEach(corrections::remove);
-                        return offerEntries(KeyEntry.listEntries(keys, states));
-                      })
-                  .thenApply(offered -> corrections.isEmpty());
-            });
-  }
-
-  private CompletableFuture<Void> offerEntries(List<KeyEntry> page) {
-    NodeId sourceId = session.target.source().getSourceId();
-    return session
-        .target
-        .source()
-        .callMethod(HintOffer.METHOD, new HintOffer(partitionIndex, page))
-        .thenAccept(
-            epoch -> {
-              if (epoch < 0) {
-                throw new OperationException(
-                    "node %s does not own partitionIndex=%d".formatted(sourceId, partitionIndex));
-              }
-            });
-  }
-
   private PagePuller createPuller() {
-    return new PagePuller(session, fetcher, observer);
+    return new PagePuller(session, fetcher, corrections::checkEntry);
   }
 
   private CompletableFuture<Void> fetchMissing(List<KeyEntry> entries) {
-    return fetcher.fetchMissing(session.target, entries, observer);
+    return fetcher.fetchMissing(session.target, entries, corrections::checkEntry);
   }
 }

@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import java.util.function.Predicate;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.store.KeyEntry;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import java.util.function.ToLongFunction;
 import static dev.weir.core.replication.pull.PullProtocol.METADATA_COST_BYTES;
 
 import dev.weir.core.context.NodeContext;
@@ -14,6 +13,7 @@ import dev.weir.core.version.Key;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** This node's requests of one class to one source, within their {@link PullCredits}. */
 final class SourceClient {

@@ -17,7 +17,14 @@ import dev.weir.core.codec.Wire;
  * @param changeSequence the tree's change sequence when a term last entered the bucket
  */
 public record BucketDigest(
-    long startMs, long endMs, long versionCount, long hash, long addedHash, long historyCount, long historyHash, long changeSequence) {
+    long startMs,
+    long endMs,
+    long versionCount,
+    long hash,
+    long addedHash,
+    long historyCount,
+    long historyHash,
+    long changeSequence) {
 
   public static final Codec<BucketDigest> CODEC =
       Codec.of(
@@ -50,12 +57,15 @@ public record BucketDigest(
         endMs,
         versionCount + other.versionCount,
         hash + other.hash,
-        addedHash + other.addedHash, historyCount + other.historyCount, historyHash + other.historyHash,
+        addedHash + other.addedHash,
+        historyCount + other.historyCount,
+        historyHash + other.historyHash,
         Math.max(changeSequence, other.changeSequence));
   }
 
   BucketDigest resetAdditions() {
-    return new BucketDigest(startMs, endMs, versionCount, hash, hash, historyCount, historyHash, changeSequence);
+    return new BucketDigest(
+        startMs, endMs, versionCount, hash, hash, historyCount, historyHash, changeSequence);
   }
 
   static BucketDigest ofEmptyRange(long startMs, long endMs) {

@@ -119,7 +119,8 @@ public final class HashTree {
     markerChangeSequence = terms.bucketTerms().length == 0 ? changeSequence : markerChangeSequence;
     leaves[terms.leafIndex()] += terms.leafTerm();
     for (int i = 0; i < terms.bucketTerms().length; i += 2) {
-      buckets.addTerm(terms.bucketTerms()[i], terms.bucketTerms()[i + 1], terms.isHistory(), changeSequence);
+      buckets.addTerm(
+          terms.bucketTerms()[i], terms.bucketTerms()[i + 1], terms.isHistory(), changeSequence);
     }
   }
 
@@ -132,7 +133,11 @@ public final class HashTree {
     Arrays.setAll(leaves, index -> leaves[index] - sum.leaves[index]);
     for (int i = 0; i < sum.bucketHashes.length; i++) {
       if (sum.versionCounts[i] > 0) {
-        buckets.removeTerms(sum.bucketStartsMs[i / 2], sum.bucketHashes[i], sum.versionCounts[i], /* isHistory= */ i % 2 == 1);
+        buckets.removeTerms(
+            sum.bucketStartsMs[i / 2],
+            sum.bucketHashes[i],
+            sum.versionCounts[i],
+            /* isHistory= */ i % 2 == 1);
       }
     }
   }
@@ -302,7 +307,15 @@ public final class HashTree {
       long historyCount = formatVersion == FORMAT_VERSION ? Wire.readVarLong(input) : versionCount;
       long historyHash = formatVersion == FORMAT_VERSION ? input.readLong() : hash;
       tree.buckets.appendBucket(
-          new BucketDigest(startMs, endMs, versionCount, hash, addedHash, historyCount, historyHash, tree.changeSequence));
+          new BucketDigest(
+              startMs,
+              endMs,
+              versionCount,
+              hash,
+              addedHash,
+              historyCount,
+              historyHash,
+              tree.changeSequence));
     }
     return tree;
   }

@@ -94,7 +94,9 @@ final class TimeBuckets {
         getField(index, END_MS),
         getField(index, VERSION_COUNT),
         getField(index, HASH),
-        getField(index, ADDED_HASH), getField(index, HISTORY_COUNT), getField(index, HISTORY_HASH),
+        getField(index, ADDED_HASH),
+        getField(index, HISTORY_COUNT),
+        getField(index, HISTORY_HASH),
         getField(index, CHANGE_SEQUENCE));
   }
 
@@ -147,7 +149,9 @@ final class TimeBuckets {
               new BucketDifference(
                   bucket,
                   remote.addedHash() == local.addedHash(),
-                  remote.versionCount() - local.versionCount(), remote.historyHash() == local.historyHash(), remote.historyCount() - local.historyCount()));
+                  remote.versionCount() - local.versionCount(),
+                  remote.historyHash() == local.historyHash(),
+                  remote.historyCount() - local.historyCount()));
         }
       }
       first = end;

@@ -11,6 +11,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -56,6 +57,66 @@ class HashTreeTest {
     assertThat(different)
         .anyMatch(bucket -> bucket.startMs() <= timestampMs && timestampMs < bucket.endMs());
     assertThat(different.stream().mapToLong(BucketDigest::versionCount).sum()).isLessThan(100);
+  }
+
+  private static KeyState createReport(long timestampMs) {
+    return createWrite("writer", 1, timestampMs, VersionVector.EMPTY);
+  }
+
+  private static KeyState createLatestState(String writer) {
+    var dot = new Dot(new Actor(true, writer.getBytes(UTF_8)), 1, 0);
+    return KeyState.ofWrite(
+        Version.ofValue(dot, NOW_MS, Version.NEVER_EXPIRES, new byte[1]), VersionVector.EMPTY);
+  }
+
+  private static HashTree buildMixedTree(String latestWriter, int reportCount) {
+    var tree = new HashTree();
+    tree.updateKey(KEY, KeyState.EMPTY, createLatestState(latestWriter));
+    for (int i = 0; i < reportCount; i++) {
+      tree.updateKey(Key.of("report" + i), KeyState.EMPTY, createReport(NOW_MS));
+    }
+    return tree;
+  }
+
+  private static BucketDifference findDifference(HashTree local, HashTree remote) {
+    return local.findDifferences(remote.listBuckets(0, 0)).get(0);
+  }
+
+  @Test
+  void comparesHistoryApartThroughEveryKindOfUpdate() {
+    HashTree local = HashTree.decode(buildMixedTree("a", 2).encode());
+    HashTree remote = buildMixedTree("b", 2);
+    assertThat(findDifference(local, remote).countListedVersions()).isEqualTo(1);
+
+    Key key = Key.of("late");
+    remote.addTerms(HashTree.computeTerms(key, createReport(NOW_MS)));
+    assertThat(findDifference(local, remote).countListedVersions()).isEqualTo(4);
+    assertThat(findDifference(local, remote).missingHistoryCount()).isEqualTo(1);
+
+    TermSum sum = remote.createTermSum();
+    sum.addKey(key, createReport(NOW_MS));
+    sum.addKey(KEY, createLatestState("b"));
+    remote.removeTerms(sum);
+    assertThat(findDifference(local, remote).hasEqualHistory()).isTrue();
+
+    local.updateKey(Key.of("report0"), createReport(NOW_MS), KeyState.EMPTY);
+    assertThat(findDifference(local, remote).hasEqualHistory()).isFalse();
+  }
+
+  private static HashTree decodeAsFormat2(HashTree tree) {
+    byte[] bytes = tree.encode();
+    bytes[0] = 2;
+    int historyBytes = 1 + Long.BYTES; // Of its only bucket.
+    return HashTree.decode(Arrays.copyOf(bytes, bytes.length - historyBytes));
+  }
+
+  @Test
+  void treesOfFormat2DoNotHideMissingHistory() {
+    HashTree local = decodeAsFormat2(buildMixedTree("a", 2));
+
+    assertThat(findDifference(local, decodeAsFormat2(buildMixedTree("a", 3))).hasEqualHistory())
+        .isFalse();
+    assertThat(findDifference(local, buildMixedTree("a", 3)).hasEqualHistory()).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.scheduler.WorkClass;
+import dev.weir.core.runtime.Futures;
 import dev.weir.sim.runtime.SimulatedLoop;
 import dev.weir.sim.runtime.Simulator;
 import java.time.Duration;
@@ -46,6 +47,27 @@ class PullCreditsTest {
     simulator.runFor(Duration.ofSeconds(40));
 
     assertThat(getHeldBytes(WorkClass.CATCH_UP)).isEqualTo(4 * MIB);
+  }
+
+  @Test
+  void returnsUnusedCreditsWhenAResponseArrives() {
+    PullCredits.Account account = credits.getAccount(new NodeId("a"), WorkClass.CATCH_UP);
+    var stored = new CompletableFuture<Void>();
+    int[] callCount = {0};
+    for (int i = 0; i < 10; i++) {
+      Futures.detachFuture(
+          loop,
+          account.runRequest(
+              4 * MIB,
+              () -> loop.delayMillis(10).thenApply(unused -> ++callCount[0]),
+              response -> 0,
+              response -> stored));
+    }
+
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(callCount[0]).isEqualTo(10);
+    assertThat(credits.getPeakBytes()).isEqualTo(4 * MIB);
   }
 
   @Test
