@@ -54,6 +54,9 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
 
   int directAttemptCount;
 
+  /** Of a direct write. Its caller's thread sets it. */
+  DictionaryTrainer.@Nullable CompressedValue compressedValue;
+
   /** The latest direct attempt, which can hold a read's values. */
   @Nullable DirectAttempt<T> directAttempt;
 
@@ -110,6 +113,7 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
     done = true;
     future = null;
     command = command.withoutPayload();
+    compressedValue = null;
     if (directAttempt != null) {
       directAttempt.releaseResults();
       directAttempt = null;

@@ -44,17 +44,30 @@ final class DictionaryTrainer {
     thread.start();
   }
 
-  /** Returns null if {@code value} is better sent as it is. It must not change afterwards. */
+  /**
+   * Returns null if {@code value} is better sent as it is. Thread-safe, so that callers take this
+   * work from the event loop.
+   */
   @Nullable CompressedValue compressValue(byte[] value) {
-    if (value.length < MIN_VALUE_BYTES || value.length > ValueCompressor.MAX_VALUE_BYTES) {
-      return null;
-    }
-    if (--valuesUntilSample <= 0) {
+    ValueCompressor current = compressor;
+    byte[] bytes = current == null || !hasEligibleSize(value) ? null : current.compressValue(value);
+    return current == null || bytes == null ? null : new CompressedValue(current, bytes);
+  }
+
+  /** A connection has one dictionary, so a value with an earlier one would replace it again. */
+  boolean isCurrent(CompressedValue value) {
+    return value.compressor() == compressor;
+  }
+
+  /** {@code value} must not change afterwards. */
+  void recordValue(byte[] value) {
+    if (hasEligibleSize(value) && --valuesUntilSample <= 0) {
       addSample(value);
     }
-    ValueCompressor current = compressor;
-    byte[] bytes = current == null ? null : current.compressValue(value);
-    return current == null || bytes == null ? null : new CompressedValue(current, bytes);
+  }
+
+  private static boolean hasEligibleSize(byte[] value) {
+    return value.length >= MIN_VALUE_BYTES && value.length <= ValueCompressor.MAX_VALUE_BYTES;
   }
 
   private void addSample(byte[] value) {

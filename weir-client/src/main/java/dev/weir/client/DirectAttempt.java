@@ -93,7 +93,8 @@ final class DirectAttempt<T> {
     }
 
     DictionaryTrainer.@Nullable CompressedValue getCompressedValue() {
-      return attempt.compressedValue;
+      DictionaryTrainer.CompressedValue value = attempt.operation.compressedValue;
+      return value != null && attempt.dispatcher.dictionaries.isCurrent(value) ? value : null;
     }
 
     FrameRecord createRecord() {
@@ -114,7 +115,6 @@ final class DirectAttempt<T> {
   private final boolean needsSpareCopy;
   private final Recipients recipients;
   private final DirectTime time;
-  private final DictionaryTrainer.@Nullable CompressedValue compressedValue;
   private final DirectQuorum<Connection, T> quorum;
 
   final long startNanos;
@@ -171,7 +171,9 @@ final class DirectAttempt<T> {
     recipients = new Recipients(fallbackHash, replicaHashes);
     time = NodeClock.computeWriteTime(clocks, nowNanos);
     byte[] value = operation.command instanceof WriteCommand write ? write.value() : null;
-    compressedValue = value == null ? null : dispatcher.dictionaries.compressValue(value);
+    if (value != null) {
+      dispatcher.dictionaries.recordValue(value);
+    }
     quorum = new DirectQuorum<>(replicas.size(), fallback != null, nowNanos);
   }
 

@@ -119,6 +119,10 @@ final class OperationDispatcher {
   }
 
   <T> CompletableFuture<T> submit(ClientOperation<T> operation) {
+    byte[] value = operation.command instanceof WriteCommand write ? write.value() : null;
+    if (value != null && directRouter.isEligible(operation)) {
+      operation.compressedValue = dictionaries.compressValue(value);
+    }
     return submissions.submit(operation);
   }
 

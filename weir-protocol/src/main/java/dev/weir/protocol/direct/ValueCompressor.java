@@ -8,8 +8,11 @@ import com.github.luben.zstd.ZstdException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * (journal/value-compression.md).
  *
  * <p>Zstandard sees only direct buffers, because an array would block garbage collection while its
- * thread waits for a core. Not thread-safe.
+ * thread waits for a core. Thread-safe.
  */
 public final class ValueCompressor {
   public static final int MAX_VALUE_BYTES = 16 << 10;
@@ -37,16 +40,14 @@ public final class ValueCompressor {
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final ValueDictionary dictionary;
-  private final ZstdCompressCtx context = new ZstdCompressCtx();
-  private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_VALUE_BYTES);
-  private final ByteBuffer output =
-      ByteBuffer.allocateDirect((int) Zstd.compressBound(MAX_VALUE_BYTES));
+  private final ZstdDictCompress tables;
+
+  /** As many as threads have compressed at once. The latest is reused first, for its caches. */
+  private final Deque<Workspace> idleWorkspaces = new ConcurrentLinkedDeque<>();
 
   private ValueCompressor(byte[] dictionary) {
     this.dictionary = new ValueDictionary(dictionary);
-    CLEANER.register(this, context::close);
-    context.setMagicless(true).setContentSize(false).setDictID(false);
-    context.loadDict(new ZstdDictCompress(dictionary, COMPRESSION_LEVEL));
+    tables = new ZstdDictCompress(dictionary, COMPRESSION_LEVEL);
   }
 
   /**
@@ -96,21 +97,43 @@ public final class ValueCompressor {
 
   /** Returns null if compression saves less than a quarter of {@code value}. */
   public byte @Nullable [] compressValue(byte[] value) {
-    int compressedBytes;
-    try {
-      compressedBytes = context.compress(output.clear(), input.clear().put(value).flip());
-    } finally {
-      Reference.reachabilityFence(this);
-    }
-    int blockBytes = compressedBytes - ZSTANDARD_HEADER_BYTES;
-    int blockHeader = Integer.reverseBytes(output.clear().getInt(BLOCK_HEADER_OFFSET)) & 0xFF_FFFF;
-    if (blockHeader != computeBlockHeader(blockBytes)
-        || !isWorthwhile(CompressedValue.HEADER_BYTES + blockBytes, value.length)) {
-      return null;
-    }
-    var compressed = new byte[CompressedValue.HEADER_BYTES + blockBytes];
-    output.get(ZSTANDARD_HEADER_BYTES, compressed, CompressedValue.HEADER_BYTES, blockBytes);
-    CompressedValue.writeHeader(compressed, value, dictionary);
+    Workspace workspace = Objects.requireNonNullElseGet(idleWorkspaces.poll(), Workspace::new);
+    byte[] compressed = workspace.compressValue(value);
+    idleWorkspaces.push(workspace);
     return compressed;
+  }
+
+  /** What one thread needs while it compresses. */
+  private final class Workspace {
+    private final ZstdCompressCtx context = new ZstdCompressCtx();
+    private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_VALUE_BYTES);
+    private final ByteBuffer output =
+        ByteBuffer.allocateDirect((int) Zstd.compressBound(MAX_VALUE_BYTES));
+
+    Workspace() {
+      CLEANER.register(this, context::close);
+      context.setMagicless(true).setContentSize(false).setDictID(false);
+      context.loadDict(tables);
+    }
+
+    byte @Nullable [] compressValue(byte[] value) {
+      int compressedBytes;
+      try {
+        compressedBytes = context.compress(output.clear(), input.clear().put(value).flip());
+      } finally {
+        Reference.reachabilityFence(this);
+      }
+      int blockBytes = compressedBytes - ZSTANDARD_HEADER_BYTES;
+      int blockHeader =
+          Integer.reverseBytes(output.clear().getInt(BLOCK_HEADER_OFFSET)) & 0xFF_FFFF;
+      if (blockHeader != computeBlockHeader(blockBytes)
+          || !isWorthwhile(CompressedValue.HEADER_BYTES + blockBytes, value.length)) {
+        return null;
+      }
+      var compressed = new byte[CompressedValue.HEADER_BYTES + blockBytes];
+      output.get(ZSTANDARD_HEADER_BYTES, compressed, CompressedValue.HEADER_BYTES, blockBytes);
+      CompressedValue.writeHeader(compressed, value, dictionary);
+      return compressed;
+    }
   }
 }

@@ -61,6 +61,14 @@ class ValueCompressionTest {
   }
 
   @Test
+  void concurrentThreadsGetTheBytesOfASingleOne() {
+    List<byte[]> values = Stream.generate(() -> createReport("speed")).limit(20_000).toList();
+
+    assertThat(values.parallelStream().map(compressor::compressValue).toArray())
+        .isEqualTo(values.stream().map(compressor::compressValue).toArray());
+  }
+
+  @Test
   void decodesCompressedAndPlainValuesOfOneFrame() {
     byte[] report = createReport("speed");
     byte[] largest = new byte[ValueCompressor.MAX_VALUE_BYTES];
