@@ -27,6 +27,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [The data loss check](data-loss-check.md), and [rollbacks that are revealed late](late-rollbacks.md) | The `DATA_LOSS` reports for such rollbacks in 0.4.1 |
 | [Hash trees by time](anti-entropy.md), and [one repair owner per partition](partition-repair.md) | |
 | [One replication stream](replication-stream.md) | The offers of single [hints](hints.md), and the separate path for [shipping runs](run-shipping.md) |
+| [A starved node puts recovery first](starved-node.md) | The three windows per source, and the limits of [a starved catch-up](starved-catch-up.md) |
 | [Loop slices and rate rules](background-slices.md) | The admission of steps in the [first scheduler](background-scheduler.md) |
 | [The upgrade is a network partition](zone-upgrade.md) | [The rolling upgrade](rolling-upgrade.md) and its feature gates |
 

@@ -2,7 +2,7 @@
 """A node whose slow disk cannot keep up must be restored elsewhere, so that the watermark advances, and must get a
 share again once its disk is fast.
 
-This is slow_disk_stops_collection_on_all_nodes.py at a low rate: repair has its lowest floor, and the values are large.
+This is slow_disk_stops_collection_on_all_nodes.py at a low rate: a sync takes 2 s, and the values are large.
 tombstone.grace_ms and node.absence_timeout_ms are 10 s.
 """
 import itertools
@@ -24,7 +24,7 @@ SETTINGS = [
 def run_scenario():
     with LoadedCluster(SETTINGS, is_small=True) as cluster:
         cluster.form_cluster(4)
-        set_sync_delay(cluster, "n2", 100)
+        set_sync_delay(cluster, "n2", 2000)
         value, batch_indexes = os.urandom(20_000), itertools.count()
 
         def write_and_count_partitions():

@@ -195,21 +195,37 @@ class WorkingNodeTest {
     }
   }
 
-  @Test
-  void nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers() {
+  /** Returns the host whose syncs take {@code syncLatency}, after at most a minute of writes. */
+  private SimulatedHost writeBesideSlowDisk(Duration syncLatency) {
     startCluster(
         SimulatedCluster.builder()
             .nodeCount(4)
             .setting("scheduler.floor_bytes_per_second", "65536"));
     SimulatedHost slow = getFollower();
     SimulatedHost coordinator = fixture.driver.waitForLeader();
-    slow.getDisk().setSyncLatency(Duration.ofMillis(300));
+    slow.getDisk().setSyncLatency(syncLatency);
     for (int index = 0;
         index < 300 && cluster.getView().getFences().fencedNodes().isEmpty();
         index++) {
       cluster.submitWrite(coordinator, "key" + index, "x".repeat(200_000));
       cluster.runFor(Duration.ofMillis(200));
     }
+    return slow;
+  }
+
+  @Test
+  void slowDiskKeepsUpInBatches() {
+    SimulatedHost slow = writeBesideSlowDisk(Duration.ofMillis(300));
+
+    assertThat(cluster.getView().getFences().fencedNodes()).isEmpty();
+    assertThat(slow.getNode().getRepair().getSyncLagsMs().values())
+        .isNotEmpty()
+        .allMatch(lagMs -> lagMs < 15_000);
+  }
+
+  @Test
+  void nodeThatCannotKeepUpIsRestoredUntilItsDiskRecovers() {
+    SimulatedHost slow = writeBesideSlowDisk(Duration.ofSeconds(2));
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(cluster.getView().getFences().fencedNodes()).containsExactly(slow.getId());
