@@ -175,3 +175,8 @@ Percent of one core on the median machine.
 
 At b4ab2af0, with the mixed compiler options of [compiler-time.md](compiler-time.md), all five promises held. Default clients had a fault p99 of 40 ms beside a limit of 28, and the last node healed after 29 s.
 Sharded clients had a p99 of 14, 17, 23, 46 and 91 ms at 1, 1.5, 2, 3 and 4 times the fleet's rate, for 156, 129, 113, 88 and 75 µs per write. At 5 times, the generators shed 2.9% of the writes, some because their own event loop was saturated.
+
+## One default client beside 120 nodes
+
+The question: which flush policy gives a client that talks to all 120 nodes the lowest tail, over a real network whose packets are expensive, and when it loses half of its CPU time?
+Loopback cannot answer it. The smallest cluster that can has 120 lightly loaded node processes on 24 machines, and 4 generators of 4 cores that each run every variant.
