@@ -92,13 +92,22 @@ public final class Watermarks {
 
   public void start() {
     aggregator.start();
+    long reportIntervalMs = Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND);
+    scheduleWithBackoff(MIN_ROUND_INTERVAL_MS, reportIntervalMs, aggregator::reportFloors);
+    scheduleWithBackoff(MIN_ROUND_INTERVAL_MS, roundIntervalMs, this::runRound);
+    raiseFirstWriteHorizon();
+  }
+
+  /** After an outage of all nodes, the cluster is degraded until about four rounds have run. */
+  private void scheduleWithBackoff(long delayMs, long maxDelayMs, Runnable task) {
     context
         .loop()
-        .scheduleRepeating(
-            Math.max(MIN_ROUND_INTERVAL_MS, roundIntervalMs / REPORTS_PER_ROUND),
-            aggregator::reportFloors);
-    context.loop().scheduleRepeating(roundIntervalMs, this::runRound);
-    raiseFirstWriteHorizon();
+        .scheduleMillis(
+            delayMs,
+            () -> {
+              task.run();
+              scheduleWithBackoff(Math.min(maxDelayMs, delayMs + delayMs / 8), maxDelayMs, task);
+            });
   }
 
   /**
