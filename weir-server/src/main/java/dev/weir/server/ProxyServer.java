@@ -138,7 +138,8 @@ public final class ProxyServer implements AutoCloseable {
   public static int run(Options options) {
     ServerProcess.configureJvm();
     ProxyServer server = start(options);
-    return ServerProcess.runUntilFailure(server.loop, server::close);
+    return ServerProcess.runUntilFailure(
+        List.of(server.loop), () -> CompletableFuture.runAsync(server::close));
   }
 
   private CompletableFuture<Void> drainRequests(RespServer server, Upstream upstream) {

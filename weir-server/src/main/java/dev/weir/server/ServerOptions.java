@@ -32,7 +32,7 @@ public final class ServerOptions {
   final List<HostPort> seeds;
   final boolean isSynthetic;
   final boolean isSupervised;
-  private final String name;
+  final String name;
   private final String advertisedHost;
   private final String zone;
   private final String hostId;

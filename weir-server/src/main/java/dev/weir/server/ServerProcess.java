@@ -7,6 +7,7 @@ import dev.weir.server.loop.NettyEventLoop;
 import io.netty.util.ResourceLeakDetector;
 import java.security.Security;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -35,22 +36,25 @@ final class ServerProcess {
   }
 
   /**
-   * Returns the exit status after an internal error. A termination signal runs {@code closer} and
-   * exits with status 0.
+   * Returns the exit status after an internal error of any loop. A termination signal runs {@code
+   * closer} and exits with status 0.
    */
-  static int runUntilFailure(NettyEventLoop loop, Runnable closer) {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> exitProcess(loop, closer), "shutdown"));
-    Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> loop.fail(cause));
-    loop.getFailure().join();
+  static int runUntilFailure(List<NettyEventLoop> loops, Supplier<CompletableFuture<?>> closer) {
+    CompletableFuture<?> failure =
+        CompletableFuture.anyOf(
+            loops.stream().map(NettyEventLoop::getFailure).toArray(CompletableFuture<?>[]::new));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> exitProcess(failure, closer.get()), "shutdown"));
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, cause) -> loops.forEach(loop -> loop.fail(cause)));
+    failure.join();
     return 1;
   }
 
-  private static void exitProcess(NettyEventLoop loop, Runnable closer) {
-    CompletableFuture.runAsync(closer)
-        .completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join();
+  private static void exitProcess(CompletableFuture<?> failure, CompletableFuture<?> closed) {
+    closed.completeOnTimeout(null, EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     LogConfigurator.stopLogging();
-    Runtime.getRuntime().halt(loop.getFailure().isDone() ? 1 : 0);
+    Runtime.getRuntime().halt(failure.isDone() ? 1 : 0);
   }
 
   static void drainRequests(
@@ -66,12 +70,16 @@ final class ServerProcess {
     return awaitResult(loop, CompletableFuture.supplyAsync(task, loop));
   }
 
-  private static <T> T awaitResult(NettyEventLoop loop, CompletableFuture<T> result) {
+  static <T> T joinUnwrapped(CompletableFuture<T> future) {
     try {
-      CompletableFuture.anyOf(result, loop.getFailure()).join();
+      return future.join();
     } catch (CompletionException e) {
       throw OperationException.unwrap(e) instanceof RuntimeException cause ? cause : e;
     }
+  }
+
+  private static <T> T awaitResult(NettyEventLoop loop, CompletableFuture<T> result) {
+    joinUnwrapped(CompletableFuture.anyOf(result, loop.getFailure()));
     if (!result.isDone()) {
       throw new IllegalStateException("the node has failed", loop.getFailure().join());
     }

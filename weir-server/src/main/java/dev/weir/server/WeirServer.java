@@ -43,8 +43,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -53,7 +51,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -193,27 +190,14 @@ public final class WeirServer implements AutoCloseable {
     }
   }
 
-  /**
-   * Runs a node as this process. A termination signal drains it and exits with status 0.
-   *
-   * @param startListener called once the node serves
-   * @return the exit status after an internal error
-   */
-  public static int run(ServerOptions options, Consumer<WeirServer> startListener) {
-    ServerProcess.configureJvm();
-    ThreadPolicies.classifyJvmThreads();
-    WeirServer server = start(options);
-    String aotCache = System.getProperty("weir.aot_cache");
-    if (aotCache != null && !Files.exists(Path.of(aotCache))) {
-      LOG.warn("{} is missing, so faults cause latency peaks; run `weir train`", aotCache);
-    }
-    if (options.isSupervised) {
-      server
-          .queryNode(node -> node.getTopology().awaitUnusableName())
-          .thenRun(() -> new Thread(() -> server.exitForNextName(options), "rename").start());
-    }
-    startListener.accept(server);
-    return ServerProcess.runUntilFailure(server.loop, server::close);
+  NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  /** Ends the process if the cluster has banned the name of this node, which has never joined. */
+  void renameIfBanned(ServerOptions options) {
+    queryNode(node -> node.getTopology().awaitUnusableName())
+        .thenRun(() -> new Thread(() -> exitForNextName(options), "rename").start());
   }
 
   /** The supervisor starts the node again, under the name in its directory. */

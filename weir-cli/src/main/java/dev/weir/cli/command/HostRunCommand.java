@@ -12,9 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,19 +87,20 @@ final class HostRunCommand implements Callable<Integer> {
                 this::getDefaultName,
                 nodeCount,
                 resources.chooseNodeCount(dataDirectories.size())),
-            node ->
-                options.createBuilder(
-                    node.dataDirectory(), node.name(), template.getListenAddress(node)));
-    Map<String, Supervisor.NodeCommand> commands = new HashMap<>();
-    for (HostLayout.HostNode node : layout.nodes()) {
-      commands.put(
-          node.name(),
-          () -> {
+            node -> {
+              template.checkMemory(node);
+              options.createBuilder(
+                  node.dataDirectory(), node.name(), template.getListenAddress(node));
+            });
+    return new Supervisor(
+        layout.groupByProcess(),
+        nodes -> {
+          for (HostLayout.HostNode node : nodes) {
             layout.mountPoints().requireMountedDisk(node, FileSystemTables.SYSTEM);
-            return template.createProcessBuilder(node, layout.nodes().size());
-          });
-    }
-    return new Supervisor(commands, System.err::println);
+          }
+          return template.createProcessBuilder(nodes, layout.nodes().size());
+        },
+        System.err::println);
   }
 
   private String getDefaultName() {

@@ -40,6 +40,10 @@ import org.slf4j.LoggerFactory;
 public record HostLayout(List<HostNode> nodes, MountPoints mountPoints) {
   private static final Logger LOG = LoggerFactory.getLogger(HostLayout.class);
   private static final int MAX_NODE_COUNT = 256;
+
+  /** The collector's pauses grow with the nodes of a process (journal/shared-process.md). */
+  private static final int MAX_PROCESS_NODE_COUNT = 6;
+
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
 
   /** {@code diskNodeCount} nodes, this one included, share the file system of its directory. */
@@ -89,6 +93,30 @@ public record HostLayout(List<HostNode> nodes, MountPoints mountPoints) {
       throw new CommandException("cannot write to any --data-dir: " + directories);
     }
     return new HostLayout(List.copyOf(nodes), mountPoints);
+  }
+
+  /**
+   * Returns the nodes of each process. Only nodes of one disk share one, because a disk that stalls
+   * can keep its process from exiting.
+   */
+  public List<List<HostNode>> groupByProcess() {
+    Map<@Nullable Path, List<HostNode>> nodesByDisk = new LinkedHashMap<>();
+    for (HostNode node : nodes) {
+      nodesByDisk
+          .computeIfAbsent(node.dataDirectory().getParent(), unused -> new ArrayList<>())
+          .add(node);
+    }
+    List<List<HostNode>> groups = new ArrayList<>();
+    for (List<HostNode> diskNodes : nodesByDisk.values()) {
+      int nodeCount = diskNodes.size();
+      int groupCount = (nodeCount + MAX_PROCESS_NODE_COUNT - 1) / MAX_PROCESS_NODE_COUNT;
+      for (int index = 0; index < groupCount; index++) {
+        groups.add(
+            diskNodes.subList(
+                index * nodeCount / groupCount, (index + 1) * nodeCount / groupCount));
+      }
+    }
+    return groups;
   }
 
   /** A layout only grows, so the largest is the newest. */

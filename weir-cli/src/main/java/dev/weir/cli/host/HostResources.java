@@ -13,6 +13,9 @@ public record HostResources(int coreCount, long memoryMib) {
   /** The heap, the JVM, the smallest caches and some page cache. */
   private static final long MIN_NODE_MEMORY_MIB = 2 << 10;
 
+  /** What a loaded node with the smallest caches takes, without any page cache. */
+  private static final long REQUIRED_NODE_MEMORY_MIB = 1280;
+
   /** A node with this much memory, or up to twice as much, has the default caches. */
   private static final double DEFAULT_NODE_MEMORY_MIB = 4 << 10;
 
@@ -37,6 +40,16 @@ public record HostResources(int coreCount, long memoryMib) {
   public int chooseNodeCount(int diskCount) {
     long maxCount = Math.min(coreCount / CORES_PER_NODE, memoryMib / MIN_NODE_MEMORY_MIB);
     return (int) Math.max(1, maxCount / diskCount) * diskCount;
+  }
+
+  /** Throws {@link ConfigurationException} if {@code nodeCount} nodes would exceed the memory. */
+  public void checkMemory(int nodeCount) {
+    if (memoryMib < nodeCount * REQUIRED_NODE_MEMORY_MIB) {
+      throw new ConfigurationException(
+          "each node needs %d MiB of memory, so the %d MiB of this host hold only %d"
+              .formatted(
+                  REQUIRED_NODE_MEMORY_MIB, memoryMib, memoryMib / REQUIRED_NODE_MEMORY_MIB));
+    }
   }
 
   /** Returns the size of a node's caches as a multiple of the default. */

@@ -6,6 +6,7 @@ import dev.weir.cli.api.CommandException;
 import dev.weir.cli.api.HostClient;
 import dev.weir.cli.api.Polling;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
 /** One run of {@code weir host restart}. */
 public final class HostRestart {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final String PROCESS_PATH = "/v1/process";
   private static final String RESTART_PATH = "/v1/process/restart";
   private static final Set<String> SERVING_STATES = Set.of("healthy", "joining", "leaving");
 
@@ -35,7 +37,14 @@ public final class HostRestart {
     nodes.forEach(node -> node.post(RESTART_PATH, Map.of("dry_run", true)));
     waitWhileBlocked(this::findStopObstacle);
     Map<AdminClient, JsonNode> oldProcesses = new LinkedHashMap<>();
-    nodes.forEach(node -> oldProcesses.put(node, node.post(RESTART_PATH)));
+    nodes.forEach(node -> oldProcesses.put(node, node.get(PROCESS_PATH)));
+    // A process restarts all of its nodes. Those of separate containers can have equal PIDs.
+    Map<List<JsonNode>, AdminClient> nodesByProcess = new HashMap<>();
+    oldProcesses.forEach(
+        (node, process) ->
+            nodesByProcess.put(
+                List.of(process.path("pid"), process.path("start_time_millis")), node));
+    nodesByProcess.values().forEach(node -> node.post(RESTART_PATH));
     oldProcesses.forEach(
         (node, oldProcess) -> waitWhileBlocked(() -> findStartObstacle(node, oldProcess)));
     waitWhileBlocked(this::findRecoveryObstacle);
@@ -51,7 +60,7 @@ public final class HostRestart {
   private static Optional<String> findStartObstacle(AdminClient node, JsonNode oldProcess) {
     // Release 0.4.0 does not report its directory.
     String directory = oldProcess.path("data_directory").asText("its --data-dir");
-    return node.getIfAvailable("/v1/process").orElse(oldProcess).equals(oldProcess)
+    return node.getIfAvailable(PROCESS_PATH).orElse(oldProcess).equals(oldProcess)
         ? Optional.of(
             "the node at %s has not restarted; if that lasts, check the disk of %s and the log of `weir host run`"
                 .formatted(node.address(), directory))

@@ -19,7 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * Derives the {@code weir server} command of each node from the host's one configuration.
+ * Derives the {@code weir server} command of each process from the host's one configuration.
  *
  * @param listen the address of node 0
  * @param sharedArguments passed to every node unchanged
@@ -38,27 +38,35 @@ public record NodeTemplate(
         .toString();
   }
 
-  public ProcessBuilder createProcessBuilder(HostNode node, int nodeCount) throws IOException {
-    String nodeName = NameSequence.resolveName(node.dataDirectory(), node.name());
-    boolean isSmall = "small".equals(System.getenv("WEIR_FOOTPRINT"));
+  /** Returns one process for {@code nodes}, which share a disk. */
+  public ProcessBuilder createProcessBuilder(List<HostNode> nodes, int hostNodeCount)
+      throws IOException {
+    HostNode node = nodes.get(0);
+    boolean isSmall = isSmallFootprint();
     Settings settings = settingsLoader.get();
     Map<String, String> overrides =
         deriveOverrides(
             settings,
             isSmall
                 ? StorageSettings.SMALL_FOOTPRINT
-                : StorageSettings.scaleCaches(resources.getCacheFactor(nodeCount)),
+                : StorageSettings.scaleCaches(resources.getCacheFactor(hostNodeCount)),
             node.diskNodeCount());
 
     List<String> command = new ArrayList<>(List.of(Launcher.getPath(), "server"));
-    command.addAll(List.of("--data-dir", node.dataDirectory().toString(), "--name", nodeName));
+    command.addAll(
+        List.of("--data-dir", node.dataDirectory().toString(), "--name", resolveName(node)));
     command.addAll(List.of("--listen", getListenAddress(node)));
+    for (HostNode further : nodes.subList(1, nodes.size())) {
+      command.addAll(List.of("--further-node", further.dataDirectory().toString()));
+      command.addAll(List.of(resolveName(further), getListenAddress(further)));
+    }
     command.addAll(sharedArguments);
     overrides.forEach((name, value) -> command.add("--set=" + name + "=" + value));
     command.addAll(List.of("--supervised", "--exit-with-pid=" + ProcessHandle.current().pid()));
 
     var builder = new ProcessBuilder(command);
     builder.environment().put("WEIR_NO_BUILD", "1");
+    builder.environment().put("WEIR_PROCESS_NODE_COUNT", Integer.toString(nodes.size()));
     Set<String> derivedNames = new TreeSet<>(overrides.keySet());
     if (!isSmall
         && !builder
@@ -75,10 +83,27 @@ public record NodeTemplate(
           .environment()
           .merge(
               "WEIR_JAVA_OPTS",
-              "-XX:MaxDirectMemorySize=" + (cacheMib + SOCKET_BUFFER_MIB) + "m",
+              "-XX:MaxDirectMemorySize=" + nodes.size() * (cacheMib + SOCKET_BUFFER_MIB) + "m",
               (userOptions, option) -> option + " " + userOptions);
     }
     return builder;
+  }
+
+  /**
+   * Throws {@code ConfigurationException} if the host cannot run {@code node} and its predecessors.
+   */
+  public void checkMemory(HostNode node) {
+    if (!isSmallFootprint()) {
+      resources.checkMemory(node.index() + 1);
+    }
+  }
+
+  private static boolean isSmallFootprint() {
+    return "small".equals(System.getenv("WEIR_FOOTPRINT"));
+  }
+
+  private static String resolveName(HostNode node) throws IOException {
+    return NameSequence.resolveName(node.dataDirectory(), node.name());
   }
 
   /** The user's settings take precedence over derived ones. */

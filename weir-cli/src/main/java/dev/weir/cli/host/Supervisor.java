@@ -3,6 +3,7 @@ package dev.weir.cli.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.api.Polling;
+import dev.weir.cli.host.HostLayout.HostNode;
 import dev.weir.server.config.ConfigurationException;
 import java.io.BufferedReader;
 import java.io.File;
@@ -16,12 +17,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one process per node running. Each node has its own threads, so a node that fails or hangs
- * delays no other. Thread-safe.
+ * Keeps the processes of a host's nodes running. Each has its own threads, so one that fails or
+ * hangs delays no other. The nodes of a process that fails to start get one process each, so that a
+ * damaged node keeps no other down. Thread-safe.
  */
 public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -37,13 +40,14 @@ public final class Supervisor {
   /** Exit statuses above this report a signal. */
   private static final int MAX_OWN_EXIT_STATUS = 128;
 
-  /** Prepares one start of a node. */
+  /** Prepares one start of a process. */
   @FunctionalInterface
-  public interface NodeCommand {
-    ProcessBuilder createBuilder() throws IOException;
+  public interface ProcessCommand {
+    ProcessBuilder createBuilder(List<HostNode> nodes) throws IOException;
   }
 
-  private final Map<String, NodeCommand> commands;
+  private final List<List<HostNode>> groups;
+  private final ProcessCommand command;
   private final Consumer<String> output;
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
@@ -52,28 +56,40 @@ public final class Supervisor {
   private final List<Integer> firstStartFailures = new ArrayList<>();
 
   /**
-   * @param commands by node name
+   * @param groups the nodes of each process
    * @param output receives the nodes' log lines, each with its node's name
    */
-  public Supervisor(Map<String, NodeCommand> commands, Consumer<String> output) {
-    this.commands = Map.copyOf(commands);
+  public Supervisor(List<List<HostNode>> groups, ProcessCommand command, Consumer<String> output) {
+    this.groups = List.copyOf(groups);
+    this.command = command;
     this.output = output;
   }
 
   /** Returns 0 once closed, or a node's exit status if the first start of every node fails. */
   public int runNodes() {
-    commands.forEach((name, command) -> startThread(name, () -> superviseNode(name, command)));
+    groups.forEach(nodes -> startSupervising(nodes, true));
     return exitStatus.join();
   }
 
-  private void superviseNode(String name, NodeCommand command) {
+  private void startSupervising(List<HostNode> nodes, boolean isNew) {
+    startThread(nodes.get(0).name(), () -> superviseProcess(nodes, isNew));
+  }
+
+  private void superviseProcess(List<HostNode> nodes, boolean isNew) {
+    String name = nodes.stream().map(HostNode::name).collect(Collectors.joining(","));
     long delayMs = MIN_RESTART_DELAY_MS;
-    for (boolean isFirstStart = true; !exitStatus.isDone(); isFirstStart = false) {
+    for (boolean isFirstStart = isNew; !exitStatus.isDone(); isFirstStart = false) {
       long startNanos = System.nanoTime();
-      int status = runProcess(name, command);
+      int status = runProcess(name, nodes);
       boolean hasFailedStart =
           status != 0 && System.nanoTime() - startNanos < START_PERIOD.toNanos();
-      if (isFirstStart && hasFailedStart && status <= MAX_OWN_EXIT_STATUS) {
+      boolean isFirstStartFailure = isFirstStart && hasFailedStart && status <= MAX_OWN_EXIT_STATUS;
+      if (hasFailedStart && nodes.size() > 1 && !exitStatus.isDone()) {
+        LOG.warn("nodes {} exited with status {}, and restart in separate processes", name, status);
+        nodes.forEach(node -> startSupervising(List.of(node), isFirstStartFailure));
+        return;
+      }
+      if (isFirstStartFailure) {
         recordFirstStartFailure(status);
       }
       if (exitStatus.isDone()) {
@@ -85,10 +101,13 @@ public final class Supervisor {
     }
   }
 
-  private int runProcess(String name, NodeCommand command) {
+  private int runProcess(String name, List<HostNode> nodes) {
     try {
       ProcessBuilder builder =
-          command.createBuilder().redirectInput(new File("/dev/null")).redirectErrorStream(true);
+          command
+              .createBuilder(nodes)
+              .redirectInput(new File("/dev/null"))
+              .redirectErrorStream(true);
       Process process;
       synchronized (this) {
         if (exitStatus.isDone()) {
@@ -100,7 +119,8 @@ public final class Supervisor {
       LOG.info("node {} has PID {}", name, process.pid());
       CompletableFuture<Void> forwarding =
           CompletableFuture.runAsync(
-              () -> forwardOutput(name, process), task -> startThread(name + "-output", task));
+              () -> forwardOutput(name, nodes, process),
+              task -> startThread(name + "-output", task));
       int status = process.onExit().join().exitValue();
       // The last lines name the cause, but a blocked output must not prevent the restart.
       forwarding.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
@@ -111,10 +131,11 @@ public final class Supervisor {
     }
   }
 
-  private void forwardOutput(String name, Process process) {
+  private void forwardOutput(String name, List<HostNode> nodes, Process process) {
     try (BufferedReader reader = process.inputReader(UTF_8)) {
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        output.accept(name + " " + line);
+        // In a shared process, the nodes name themselves, and the JVM's lines belong to none.
+        output.accept(nodes.size() > 1 ? line : name + " " + line);
       }
     } catch (IOException e) {
       LOG.warn("cannot read the log of node {}: {}", name, e.getMessage());
@@ -123,7 +144,7 @@ public final class Supervisor {
 
   private synchronized void recordFirstStartFailure(int status) {
     firstStartFailures.add(status);
-    if (firstStartFailures.size() == commands.size()) {
+    if (firstStartFailures.size() == groups.stream().mapToInt(List::size).sum()) {
       // Status 2 tells a service manager not to retry, so it needs all nodes.
       exitStatus.complete(Collections.min(firstStartFailures));
     }

@@ -42,6 +42,22 @@ class HostLayoutTest {
         .doesNotContainKey("storage.value_cache_mib");
   }
 
+  @Test
+  void processHasNodesOfOneDiskAndAtMostSix() {
+    var layout = new HostLayout(openLayout(13, 4, "a", "b"), MountPoints.NONE);
+    assertThat(layout.groupByProcess())
+        .map(nodes -> nodes.stream().map(HostNode::index).toList())
+        .containsExactly(List.of(0, 2, 4), List.of(6, 8, 10, 12), List.of(1, 3, 5, 7, 9, 11));
+  }
+
+  @Test
+  void refusesMoreNodesThanTheMemoryHolds() {
+    var resources = new HostResources(8, 3 << 10);
+    resources.checkMemory(2);
+    assertThatThrownBy(() -> resources.checkMemory(3))
+        .hasMessage("each node needs 1280 MiB of memory, so the 3072 MiB of this host hold only 2");
+  }
+
   /** With "strict", systemd mounts everything but the state directory read-only. */
   @Test
   void serviceUnitLeavesFurtherDisksWritable() throws IOException {

@@ -4,6 +4,7 @@ import dev.weir.server.config.ConfigurationException;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.Router;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,9 @@ public final class ProcessRoutes {
       Router router, Path dataDirectory, Runnable checkRestart, Executor worker) {
     var identity =
         new ProcessIdentity(
-            ProcessHandle.current().pid(), System.currentTimeMillis(), dataDirectory.toString());
+            ProcessHandle.current().pid(),
+            ManagementFactory.getRuntimeMXBean().getStartTime(),
+            dataDirectory.toString());
     var operatorRouter = new OperatorRouter(router);
     operatorRouter.addQuery("/v1/process", call -> CompletableFuture.completedFuture(identity));
     operatorRouter.addAction(

@@ -2,6 +2,7 @@ package dev.weir.server.http;
 
 import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
@@ -26,7 +27,7 @@ public final class HttpServer {
       EventLoop nodeLoop,
       Executor serializer,
       ValueBudget valueBudget) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = ProcessShare.getHeapBytes();
     var descriptors = DescriptorLimits.ofProcess();
     var slots =
         new ConnectionSlots(

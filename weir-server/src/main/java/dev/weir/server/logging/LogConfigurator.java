@@ -11,7 +11,10 @@ import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.spi.FilterReply;
+import dev.weir.core.runtime.ProcessShare;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
 
 /**
  * Logs to stderr through a bounded queue. If stderr blocks, for example on a stalled disk, lines
@@ -20,11 +23,14 @@ import org.slf4j.LoggerFactory;
 public final class LogConfigurator extends ContextAwareBase implements Configurator {
   /** Control characters are replaced, so that text from a client or peer cannot forge a line. */
   private static final String PATTERN =
-      "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
+      "%X{prefix}%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}:"
           + " %replace(%msg){'\\p{Cntrl}','?'}%n";
 
   private static final String QUEUE_NAME = "queue";
   private static final int QUEUE_LINE_COUNT = 8192;
+
+  private static final InheritableThreadLocal<@Nullable String> LINE_PREFIX =
+      new InheritableThreadLocal<>();
 
   @Override
   public ExecutionStatus configure(LoggerContext loggerContext) {
@@ -39,7 +45,14 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     console.setEncoder(encoder);
     console.start();
 
-    var queue = new AsyncAppender();
+    var queue =
+        new AsyncAppender() {
+          @Override
+          protected void preprocess(ILoggingEvent event) {
+            MDC.put("prefix", LINE_PREFIX.get()); // Unlike LINE_PREFIX, the MDC is not inherited.
+            super.preprocess(event);
+          }
+        };
     queue.setContext(loggerContext);
     queue.setName(QUEUE_NAME);
     queue.setQueueSize(QUEUE_LINE_COUNT);
@@ -51,6 +64,16 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.INFO);
     loggerContext.getLogger("io.microraft").setLevel(Level.WARN);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
+  }
+
+  /**
+   * In a process with several nodes, puts {@code name} before the lines of this thread and of the
+   * threads that it starts.
+   */
+  public static void setNodeName(String name) {
+    if (ProcessShare.NODE_COUNT > 1) {
+      LINE_PREFIX.set(name + " ");
+    }
   }
 
   /** Sets the level of Weir's own loggers. */

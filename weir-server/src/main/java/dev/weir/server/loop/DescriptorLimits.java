@@ -1,6 +1,7 @@
 package dev.weir.server.loop;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import java.lang.management.ManagementFactory;
@@ -8,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Divides the process's file descriptors. The sockets that others can open get less than half of
- * them in total, and the rest stays for the store's files and the peer connections.
+ * Divides a node's file descriptors. The sockets that others can open get less than half of them in
+ * total, and the rest stays for the store's files and the peer connections.
  */
 public record DescriptorLimits(long maxDescriptorCount) {
   private static final Logger LOG = LoggerFactory.getLogger(DescriptorLimits.class);
@@ -17,7 +18,8 @@ public record DescriptorLimits(long maxDescriptorCount) {
   public static DescriptorLimits ofProcess() {
     return new DescriptorLimits(
         ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount());
+                .getMaxFileDescriptorCount()
+            / ProcessShare.NODE_COUNT);
   }
 
   public int getClientConnectionCount(Settings settings, Setting<Integer> setting) {
@@ -37,7 +39,7 @@ public record DescriptorLimits(long maxDescriptorCount) {
     int configuredCount = settings.get(setting);
     if (configuredCount > maxCount) {
       LOG.warn(
-          "{}={} is lowered to {}, because the process may open only {} files; raise ulimit -n",
+          "{}={} is lowered to {}, because the node may open only {} files; raise ulimit -n",
           setting.name(),
           configuredCount,
           maxCount,

@@ -1,5 +1,6 @@
 package dev.weir.server.loop;
 
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.runtime.Settings;
 import dev.weir.server.config.ConfigurationException;
 import dev.weir.storage.state.StorageSettings;
@@ -16,10 +17,10 @@ public record DirectMemoryLimits(long availableBytes) {
   /** Throws {@link ConfigurationException} if the caches leave too little. */
   public static DirectMemoryLimits of(Settings settings) {
     long cacheBytes = StorageSettings.getDirectCacheBytes(settings);
-    long maxBytes = PlatformDependent.maxDirectMemory();
+    long maxBytes = PlatformDependent.maxDirectMemory() / ProcessShare.NODE_COUNT;
     if (maxBytes - cacheBytes < MIN_AVAILABLE_BYTES) {
       throw new ConfigurationException(
-          ("the storage caches take %d MiB, but the JVM has %d MiB of direct memory;"
+          ("the storage caches take %d MiB, but the JVM has %d MiB of direct memory for each node;"
                   + " set -XX:MaxDirectMemorySize in WEIR_JAVA_OPTS to 1280 MiB more than the caches")
               .formatted(cacheBytes >> 20, maxBytes >> 20));
     }

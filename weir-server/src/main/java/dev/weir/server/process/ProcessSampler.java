@@ -1,12 +1,16 @@
 package dev.weir.server.process;
 
+import dev.weir.core.runtime.ProcessShare;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
-/** Reads this process's CPU time and memory. It reads files, so it is not for the event loop. */
+/**
+ * Reads one node's share of this process's CPU time and memory, so that a sum over nodes counts
+ * each process once. It reads files, so it is not for the event loop.
+ */
 public final class ProcessSampler {
   /** USER_HZ, which is 100 on every architecture that Linux supports Java on. */
   private static final double TICKS_PER_SECOND = 100;
@@ -17,6 +21,15 @@ public final class ProcessSampler {
   private ProcessSampler() {}
 
   public static Sample readSample() {
+    Sample total = readProcessSample();
+    int nodeCount = ProcessShare.NODE_COUNT;
+    return new Sample(
+        total.userSeconds() / nodeCount,
+        total.systemSeconds() / nodeCount,
+        total.residentBytes() / nodeCount);
+  }
+
+  private static Sample readProcessSample() {
     try {
       String stat = Files.readString(Path.of("/proc/self/stat"));
       // proc(5): the fields after the command name start at number 3; utime is 14 and stime 15.

@@ -3,6 +3,7 @@ package dev.weir.server.resp;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.runtime.Setting;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.ValueBudget;
@@ -139,7 +140,7 @@ public final class RespServer {
             commands.cluster(),
             new InfoCommand(
                 context.self(), loop, commands.cluster(), context.worker(), connections::size));
-    var requestBudget = new RequestBudget(Runtime.getRuntime().maxMemory() / 8, valueBudget);
+    var requestBudget = new RequestBudget(ProcessShare.getHeapBytes() / 8, valueBudget);
     resources =
         new ConnectionResources(
             loop,

@@ -1,6 +1,7 @@
 package dev.weir.storage.changes;
 
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.store.ChangeBlock;
 import dev.weir.core.store.ChangeBlockStore;
 import dev.weir.core.store.ChangeLog;
@@ -51,7 +52,7 @@ public final class FileChangeStore implements ChangeBlockStore, AutoCloseable {
   private final IoExecutor thread;
   private final long maxDiskBytes;
   private final long maxBlockCount =
-      Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / HEAP_BYTES_PER_BLOCK;
+      ProcessShare.getHeapBytes() / HEAP_DIVISOR / HEAP_BYTES_PER_BLOCK;
   private final NavigableMap<Long, StoredBlock> storedBlocks = new TreeMap<>();
   private final NavigableMap<Long, SealedBlock> memoryBlocks = new TreeMap<>();
   private Supplier<LogPosition> listedPosition = () -> LogPosition.EMPTY;

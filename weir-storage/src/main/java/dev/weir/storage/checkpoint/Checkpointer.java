@@ -1,5 +1,6 @@
 package dev.weir.storage.checkpoint;
 
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.index.CheckpointWriter;
@@ -389,7 +390,7 @@ public final class Checkpointer {
             resources.pages.getPageBytes(),
             candidates.getPageAddresses(),
             resources.pages.borrowPages(candidates.getPageAddresses()),
-            Math.min(maxLogBytes / 4, Runtime.getRuntime().maxMemory() / FLUSH_HEAP_DIVISOR));
+            Math.min(maxLogBytes / 4, ProcessShare.getHeapBytes() / FLUSH_HEAP_DIVISOR));
     var flush =
         new RunFlush(
             resources,

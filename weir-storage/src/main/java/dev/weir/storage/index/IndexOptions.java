@@ -1,5 +1,6 @@
 package dev.weir.storage.index;
 
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,11 +10,13 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 
@@ -41,6 +44,8 @@ final class IndexOptions implements AutoCloseable {
 
   IndexOptions(long blockCacheBytes) throws IOException {
     loadNativeLibrary();
+    // All databases of a process share these threads, which sleep in their rate limiters.
+    Env.getDefault().incBackgroundThreadsIfNeeded(2 * ProcessShare.NODE_COUNT, Priority.LOW);
     blockCache = new LRUCache(blockCacheBytes, 2);
     filter = new BloomFilter(10);
     // Until the first adjustment, a pending compaction leaves the CPUs to the log's replay.

@@ -1,6 +1,7 @@
 package dev.weir.storage.read;
 
 import dev.weir.core.runtime.Futures;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.StoreException;
@@ -80,8 +81,7 @@ public final class ValueReader {
     cachedDictionaries = resources.dictionaries.createMemorySource(resources.pages);
     long cacheBytes = resources.settings.get(StorageSettings.VALUE_CACHE_MIB) << 20;
     hotFrames =
-        new HotFrameCache(
-            Math.min(cacheBytes, Runtime.getRuntime().maxMemory()) / HOT_FRAME_DIVISOR);
+        new HotFrameCache(Math.min(cacheBytes, ProcessShare.getHeapBytes()) / HOT_FRAME_DIVISOR);
   }
 
   /** Reads for a client, and caches the state for the next time. */

@@ -4,6 +4,7 @@ import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.runtime.EventLoop;
 import dev.weir.core.runtime.OperationException;
+import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.runtime.Settings;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
@@ -57,7 +58,7 @@ public final class StoreResources implements AutoCloseable {
 
   public final Path directory;
   public final Settings settings;
-  public final ValueBudget valueBudget = new ValueBudget(Runtime.getRuntime().maxMemory());
+  public final ValueBudget valueBudget = new ValueBudget(ProcessShare.getHeapBytes());
   public final EventLoop loop;
   public final KeyErrors errors;
   public final DiskFaults faults;
@@ -212,7 +213,7 @@ public final class StoreResources implements AutoCloseable {
             settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20,
             files.getReadErrors());
     runs = new RunTable(segments);
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    long heapBytes = ProcessShare.getHeapBytes();
     long keyBlockBytes =
         Math.min((settings.get(StorageSettings.BLOCK_CACHE_MIB) << 20) / 4, heapBytes / 32);
     var runReader =
