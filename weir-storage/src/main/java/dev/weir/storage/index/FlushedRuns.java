@@ -1,5 +1,7 @@
 package dev.weir.storage.index;
 
+import dev.weir.storage.log.LiveFrames;
+import java.util.BitSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.log.Addresses;
@@ -29,15 +31,17 @@ public final class FlushedRuns {
   private final Int2LongOpenHashMap liveBytesChanges = new Int2LongOpenHashMap();
   private final Int2ObjectMap<LongList> keyHashes = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<DueCounts> dueCounts = new Int2ObjectOpenHashMap<>();
-  private final LongList sourceAddresses = new LongArrayList();
-  private final LongSet revertedAddresses = new LongOpenHashSet();
+
+  /** By segment, the granules of {@link LiveFrames} in which the frames of the values start. */
+  private final Int2ObjectMap<BitSet> sourceGranules = new Int2ObjectOpenHashMap<>();
+
   private long flushedBytes;
 
   /** Records that a key leaves the index, and its value the frame of {@code frameBytes}. */
   public void addKey(int partitionIndex, Key key, KeyState state, int frameBytes) {
     liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), -frameBytes);
     flushedBytes += frameBytes;
-    sourceAddresses.add(state.versions().get(0).location());
+    setSourceGranule(state, true);
     keyHashes.computeIfAbsent(partitionIndex, unused -> new LongArrayList()).add(key.getHash());
     dueCounts
         .computeIfAbsent(partitionIndex, unused -> new DueCounts())
@@ -47,8 +51,15 @@ public final class FlushedRuns {
   /** Reverts {@link #addKey} for a key that has changed during the checkpoint. */
   public void removeKey(int partitionIndex, KeyState state, int frameBytes) {
     liveBytesChanges.addTo(Addresses.getSegmentId(state.versions().get(0).location()), frameBytes);
-    revertedAddresses.add(state.versions().get(0).location());
+    setSourceGranule(state, false);
     dueCounts.get(partitionIndex).updateKey(state, KeyState.EMPTY);
+  }
+
+  private void setSourceGranule(KeyState state, boolean isDead) {
+    long address = state.versions().get(0).location();
+    sourceGranules
+        .computeIfAbsent(Addresses.getSegmentId(address), unused -> new BitSet())
+        .set(Addresses.getOffset(address) / LiveFrames.GRANULE_BYTES, isDead);
   }
 
   public void addRun(StoredRun stored, IntList references) {
@@ -107,8 +118,7 @@ public final class FlushedRuns {
       SegmentTable segments, RunTable table, Int2ObjectMap<PartitionSummary> summaries) {
     newSegments.forEach(segments::addSegment);
     liveBytesChanges.forEach(segments::addLiveBytes);
-    sourceAddresses.removeAll(revertedAddresses);
-    sourceAddresses.forEach(segments::markFrameDead);
+    sourceGranules.forEach(segments::markFramesDead);
     runs.forEach(flushed -> table.addDurableRun(flushed.stored()));
     dueCounts.forEach(
         (partitionIndex, counts) -> summaries.get(partitionIndex).subtractDueCounts(counts));

@@ -48,6 +48,12 @@ public final class LiveFrames {
     deadGranules[deadCount++] = offset / GRANULE_BYTES;
   }
 
+  /** As {@link #removeFrame}, for the frames that start in {@code deadFrameGranules}. */
+  void removeFrames(BitSet deadFrameGranules) {
+    granules.andNot(deadFrameGranules);
+    granules.or(sharedGranules);
+  }
+
   private void clearDeadGranules() {
     while (deadCount > 0) {
       int granule = deadGranules[--deadCount];

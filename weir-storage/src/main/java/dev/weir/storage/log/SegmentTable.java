@@ -1,5 +1,6 @@
 package dev.weir.storage.log;
 
+import java.util.BitSet;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.version.Version;
@@ -165,14 +166,20 @@ public final class SegmentTable {
 
   public void removeValue(long address, int frameBytes) {
     addLiveBytes(Addresses.getSegmentId(address), -frameBytes);
-    markFrameDead(address);
-  }
-
-  /** Spares the cleaner the read of a frame. It does not change the live bytes. */
-  public void markFrameDead(long address) {
     Usage usage = usages.get(Addresses.getSegmentId(address));
     if (usage != null && usage.liveFrames != null) {
       usage.liveFrames.removeFrame(Addresses.getOffset(address));
+    }
+  }
+
+  /**
+   * Spares the cleaner the read of the frames that start in {@code granules}, which has a bit for
+   * each {@link LiveFrames#GRANULE_BYTES}. It does not change the live bytes.
+   */
+  public void markFramesDead(int segmentId, BitSet granules) {
+    Usage usage = usages.get(segmentId);
+    if (usage != null && usage.liveFrames != null) {
+      usage.liveFrames.removeFrames(granules);
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.weir.storage.maintenance;
 
+import dev.weir.storage.run.RunCursor;
+import dev.weir.storage.run.RunScan;
+import dev.weir.storage.run.RunReader;
+import dev.weir.storage.index.StoredPageReader;
+import java.util.Iterator;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyRange;
@@ -36,8 +41,41 @@ public final class TreeRebuilder {
 
   private static final int STALE_TREE_KEY_LIMIT = 2048;
 
-  /** {@code lastKey} is null if the page ends with its range. */
-  private record StoredTerms(List<Key> keys, List<KeyTerms> terms, @Nullable Key lastKey) {}
+  /** Keys of one source in ascending order, with their terms. */
+  private static final class TermList {
+    final List<Key> keys = new ArrayList<>();
+    final List<KeyTerms> terms = new ArrayList<>();
+
+    void addKey(Key key, KeyState state) {
+      keys.add(key);
+      terms.add(HashTree.computeTerms(key, state));
+    }
+
+    /**
+     * Adds the terms of the keys through {@code lastKey} that are not among the ascending {@code
+     * dirtyKeys}, and returns how many keys it has passed.
+     */
+    int addToTree(HashTree tree, Iterator<Key> dirtyKeys, @Nullable Key lastKey) {
+      int count =
+          lastKey == null ? keys.size() : Math.abs(Collections.binarySearch(keys, lastKey) + 1);
+      Key dirtyKey = dirtyKeys.hasNext() ? dirtyKeys.next() : null;
+      for (int i = 0; i < count; i++) {
+        while (dirtyKey != null && dirtyKey.compareTo(keys.get(i)) < 0) {
+          dirtyKey = dirtyKeys.hasNext() ? dirtyKeys.next() : null;
+        }
+        if (!keys.get(i).equals(dirtyKey)) {
+          tree.addTerms(terms.get(i));
+        }
+      }
+      return count;
+    }
+  }
+
+  /**
+   * The stored states through {@code lastKey}, which is null if the page ends with its range. A key
+   * is in both lists only if it has changed during the read, and is then still dirty.
+   */
+  private record StoredTerms(TermList runEntries, TermList rows, @Nullable Key lastKey) {}
 
   private final StoreResources resources;
   private final KeyIndex index;
@@ -106,18 +144,24 @@ public final class TreeRebuilder {
   /** Blocks. */
   private StoredTerms hashStoredStates(int partitionIndex, KeyRange range, int keyLimit)
       throws IOException {
-    var keys = new ArrayList<Key>();
-    var terms = new ArrayList<KeyTerms>();
-    StoredStates.Page page =
-        resources.storedStates.readPage(
-            partitionIndex, range, PageLimit.ofKeyCount(keyLimit), run -> 0);
-    page.states()
-        .forEach(
-            (key, state) -> {
-              keys.add(key);
-              terms.add(HashTree.computeTerms(key, state));
+    RunReader runs = resources.storedStates.runs();
+    TermList runEntries =
+        runs.queryRuns(
+            partitionIndex,
+            active -> {
+              var entries = new TermList();
+              RunScan scan = runs.openScan(active, range);
+              for (RunCursor entry; entries.keys.size() < keyLimit && (entry = scan.nextEntry()) != null; ) {
+                entries.addKey(entry.getKey(), entry.getMetadata());
+              }
+              return entries;
             });
-    return new StoredTerms(keys, terms, page.lastKey());
+    Key lastRunKey = runEntries.keys.size() < keyLimit ? null : runEntries.keys.get(keyLimit - 1);
+    var rows = new TermList();
+    Key lastRowKey =
+        new StoredPageReader(resources.database, partitionIndex)
+            .copyStates(range.endAt(lastRunKey), PageLimit.ofKeyCount(keyLimit), rows::addKey);
+    return new StoredTerms(runEntries, rows, lastRowKey == null ? lastRunKey : lastRowKey);
   }
 
   /** Returns whether the rebuild has finished. */
@@ -130,27 +174,13 @@ public final class TreeRebuilder {
             rebuild.remaining.endAt(stored.lastKey()),
             PageLimit.ofKeyCount(dirtyKeyLimit),
             dirtyStates);
-    var outdatedIndexes = new BitSet();
-    (cutKey == null ? dirtyStates : dirtyStates.headMap(cutKey, true))
-        .forEach(
-            (key, state) -> {
-              rebuild.tree.updateKey(key, KeyState.EMPTY, state);
-              int storedIndex = Collections.binarySearch(stored.keys(), key);
-              if (storedIndex >= 0) {
-                outdatedIndexes.set(storedIndex);
-              }
-            });
-    rebuild.lastStoredKeyCount =
-        cutKey == null
-            ? stored.keys().size()
-            : Math.abs(Collections.binarySearch(stored.keys(), cutKey) + 1);
-    for (int i = 0; i < rebuild.lastStoredKeyCount; i++) {
-      if (!outdatedIndexes.get(i)) {
-        rebuild.tree.addTerms(stored.terms().get(i));
-      }
-    }
-
     Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
+    Map<Key, KeyState> currentStates = cutKey == null ? dirtyStates : dirtyStates.headMap(cutKey, true);
+    currentStates.forEach((key, state) -> rebuild.tree.updateKey(key, KeyState.EMPTY, state));
+    rebuild.lastStoredKeyCount =
+        stored.runEntries().addToTree(rebuild.tree, currentStates.keySet().iterator(), lastKey)
+            + stored.rows().addToTree(rebuild.tree, currentStates.keySet().iterator(), lastKey);
+
     rebuild.remaining = rebuild.remaining.startAfter(lastKey);
     if (lastKey == null) {
       index.rebuilds.remove(partitionIndex);
