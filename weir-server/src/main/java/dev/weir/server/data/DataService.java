@@ -62,8 +62,8 @@ public final class DataService implements DataBackend {
   }
 
   /** Counts the records of an admitted request beyond its first. */
-  public void recordFurtherOperations(int count) {
-    loop.getBatchingPolicy().recordFurtherOperations(count);
+  public void recordFrame(int recordCount, long spanMs) {
+    loop.getBatchingPolicy().recordFrame(recordCount, spanMs);
   }
 
   public void checkNotDraining() {

@@ -11,6 +11,10 @@ import java.util.concurrent.TimeUnit;
  * Trials follow the wall clock, so that all nodes run them at once and see their combined effect.
  * See journal/network-batching.md.
  *
+ * <p>Clients that write to many nodes collect each frame's records for several milliseconds. The
+ * interval then grows to half of that span, which adds little to their wait and saves most of the
+ * passes and commits (journal/pass-cost.md).
+ *
  * <p>Thread ownership: the event loop only.
  */
 public final class BatchingPolicy {
@@ -29,7 +33,12 @@ public final class BatchingPolicy {
   /** Two standard deviations of the ratio of two windows' counts at 3,333 Poisson arrivals/s. */
   private static final double MIN_RATE_RATIO = 0.85;
 
-  private final long maxIntervalNanos;
+  /** The longest interval, as a multiple of the configured one. */
+  private static final int MAX_GROWTH_FACTOR = 3;
+
+  private static final int SPAN_PER_INTERVAL = 2;
+
+  private final long baseIntervalNanos;
   private long intervalNanos;
   private long windowIndex;
   private long windowStartNanos;
@@ -39,13 +48,15 @@ public final class BatchingPolicy {
   /** Counts each record of a frame, which is one request. */
   private int operationCount;
 
+  private long spanSumNanos;
+  private int frameCount;
   private boolean hasConcurrentRequests;
 
   /** The operations per nanosecond of the last window if it was unbatched; otherwise 0. */
   private double unbatchedRate;
 
-  BatchingPolicy(long maxIntervalNanos, long nowNanos) {
-    this.maxIntervalNanos = maxIntervalNanos;
+  BatchingPolicy(long baseIntervalNanos, long nowNanos) {
+    this.baseIntervalNanos = baseIntervalNanos;
     windowStartNanos = nowNanos;
   }
 
@@ -57,9 +68,23 @@ public final class BatchingPolicy {
     hasConcurrentRequests |= isConcurrent;
   }
 
-  /** Counts the records of a request beyond its first. */
-  public void recordFurtherOperations(int count) {
-    operationCount += count;
+  /**
+   * Counts a request that is a frame.
+   *
+   * @param spanMs the client's time of the last record minus that of the first. It can be negative,
+   *     since records of different partitions have the times of different nodes.
+   */
+  public void recordFrame(int recordCount, long spanMs) {
+    operationCount += recordCount - 1;
+    frameCount++;
+    // One paused client must not delay the others.
+    long maxSpanNanos = SPAN_PER_INTERVAL * MAX_GROWTH_FACTOR * baseIntervalNanos;
+    spanSumNanos += Math.max(-maxSpanNanos, Math.min(maxSpanNanos, TimeUnit.MILLISECONDS.toNanos(spanMs)));
+  }
+
+  /** Returns the longest interval for a node whose background work waits for its peers' replies. */
+  long getBaseIntervalNanos() {
+    return baseIntervalNanos;
   }
 
   long getIntervalNanos(long nowNanos, long wallClockMillis) {
@@ -70,6 +95,8 @@ public final class BatchingPolicy {
       windowStartNanos = nowNanos;
       requestCount = 0;
       operationCount = 0;
+      frameCount = 0;
+      spanSumNanos = 0;
       hasConcurrentRequests = false;
     }
     return nowNanos - lastRequestNanos > IDLE_NANOS ? 0 : intervalNanos;
@@ -77,7 +104,7 @@ public final class BatchingPolicy {
 
   /** The rates are the operations and requests per nanosecond of the window that has ended. */
   private void startWindow(double rate, double requestRate) {
-    boolean shouldBatch = hasConcurrentRequests && rate * maxIntervalNanos >= MIN_BATCH_SIZE;
+    boolean shouldBatch = hasConcurrentRequests && rate * baseIntervalNanos >= MIN_BATCH_SIZE;
     if (intervalNanos == 0) {
       shouldBatch &= windowIndex % TRIAL_PERIOD_WINDOWS == 0;
       unbatchedRate = rate;
@@ -86,6 +113,8 @@ public final class BatchingPolicy {
           rate >= MIN_RATE_RATIO * unbatchedRate && (windowIndex + 1) % RETRIAL_PERIOD_WINDOWS != 0;
       unbatchedRate = 0;
     }
+    long maxIntervalNanos =
+        Math.max(baseIntervalNanos, spanSumNanos / Math.max(1, frameCount) / SPAN_PER_INTERVAL);
     intervalNanos =
         shouldBatch ? Math.min(maxIntervalNanos, (long) (MAX_BATCH_SIZE / requestRate)) : 0;
   }

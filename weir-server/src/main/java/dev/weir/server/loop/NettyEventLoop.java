@@ -82,6 +82,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private volatile boolean isStopping;
   private boolean hasQueuedTasks;
+  private boolean hadBackgroundTasks;
   private boolean isBackgroundPreferred;
   private long intervalNanos;
 
@@ -123,6 +124,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private long runPass(long previousStartNanos) {
     long startNanos = System.nanoTime();
     intervalNanos = batchingPolicy.getIntervalNanos(startNanos, getWallClockMillis());
+    if (hadBackgroundTasks) {
+      intervalNanos = Math.min(intervalNanos, batchingPolicy.getBaseIntervalNanos());
+    }
     long sleepNanos = previousStartNanos + intervalNanos - startNanos;
     if (deferredTasks.isEmpty() && sleepNanos >= MIN_SLEEP_NANOS) {
       sleepUntil(startNanos + sleepNanos);
@@ -140,7 +144,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       runTask(deferredTasks.remove());
     }
     runQueuedTasks();
-    if (!backgroundTasks.isEmpty()) {
+    hadBackgroundTasks = !backgroundTasks.isEmpty();
+    if (hadBackgroundTasks) {
       long nowNanos = System.nanoTime();
       long idleNanos = deferredTasks.isEmpty() ? startNanos + intervalNanos - nowNanos : 0;
       runBackgroundTasks(

@@ -94,7 +94,7 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
       batch.addWrite(request, record.time(), record.recipients());
     }
     long receivedNanos = call.receipt.receivedNanos();
-    service.recordFurtherOperations(records.length - 1);
+    service.recordFrame(records.length, records[records.length - 1].time().wallMs() - records[0].time().wallMs());
     session.replies.coalescer.startFrame();
     service
         .getDirect()

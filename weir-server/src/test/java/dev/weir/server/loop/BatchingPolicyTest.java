@@ -2,6 +2,7 @@ package dev.weir.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongSupplier;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -71,12 +72,36 @@ class BatchingPolicyTest {
     assertThat(getIntervalNanos(nowNanos + 30 * MILLISECOND)).isZero();
   }
 
+  /** Sends 1,667 frames/s, and returns the interval. {@code spansMs} gives each frame's span. */
+  private long runFrames(LongSupplier spansMs) {
+    runLoad(
+        true,
+        unused -> {
+          policy.recordFrame(6, spansMs.getAsLong());
+          return 600_000;
+        });
+    return getIntervalNanos(nowNanos);
+  }
+
+  @Test
+  void growsTheIntervalToHalfOfTheFramesSpanWithinALimit() {
+    assertThat(runFrames(() -> 9)).isEqualTo(4_500_000);
+    assertThat(runFrames(() -> Long.MAX_VALUE)).isEqualTo(3 * MAX_INTERVAL_NANOS);
+    assertThat(runFrames(() -> 2)).isEqualTo(MAX_INTERVAL_NANOS);
+  }
+
+  @Test
+  void keepsTheIntervalDespiteSkewedClocksOrAFewPausedClients() {
+    assertThat(runFrames(() -> random.nextLong(-10, 13))).isEqualTo(MAX_INTERVAL_NANOS);
+    assertThat(runFrames(() -> random.nextInt(10) == 0 ? 500 : 1)).isEqualTo(MAX_INTERVAL_NANOS);
+  }
+
   @Test
   void keepsTheIntervalForFewFramesOfManyRecords() {
     runLoad(
         true,
         unused -> {
-          policy.recordFurtherOperations(99);
+          policy.recordFrame(100, 0);
           return MILLISECOND;
         });
     assertThat(getIntervalNanos(nowNanos)).isEqualTo(MAX_INTERVAL_NANOS);
