@@ -1,5 +1,6 @@
 package dev.weir.server.data;
 
+import dev.weir.server.loop.BatchingPolicy;
 import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.request.coordinator.DirectService;
 import dev.weir.core.request.coordinator.ReadResult;
@@ -61,7 +62,7 @@ public final class DataService implements DataBackend {
     loop.getBatchingPolicy().recordRequest(receivedNanos, !isIdle());
   }
 
-  /** Counts the records of an admitted request beyond its first. */
+  /** As {@link BatchingPolicy#recordFrame}, for an admitted frame. */
   public void recordFrame(int recordCount, long spanMs) {
     loop.getBatchingPolicy().recordFrame(recordCount, spanMs);
   }

@@ -4,7 +4,8 @@ import dev.weir.storage.run.RunCursor;
 import dev.weir.storage.run.RunScan;
 import dev.weir.storage.run.RunReader;
 import dev.weir.storage.index.StoredPageReader;
-import java.util.Iterator;
+import java.util.Set;
+import java.util.HashSet;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyRange;
@@ -52,18 +53,14 @@ public final class TreeRebuilder {
     }
 
     /**
-     * Adds the terms of the keys through {@code lastKey} that are not among the ascending {@code
-     * dirtyKeys}, and returns how many keys it has passed.
+     * Adds the terms of the keys through {@code lastKey} that are not among {@code dirtyKeys}, and
+     * returns how many keys it has passed.
      */
-    int addToTree(HashTree tree, Iterator<Key> dirtyKeys, @Nullable Key lastKey) {
+    int addToTree(HashTree tree, Set<Key> dirtyKeys, @Nullable Key lastKey) {
       int count =
           lastKey == null ? keys.size() : Math.abs(Collections.binarySearch(keys, lastKey) + 1);
-      Key dirtyKey = dirtyKeys.hasNext() ? dirtyKeys.next() : null;
       for (int i = 0; i < count; i++) {
-        while (dirtyKey != null && dirtyKey.compareTo(keys.get(i)) < 0) {
-          dirtyKey = dirtyKeys.hasNext() ? dirtyKeys.next() : null;
-        }
-        if (!keys.get(i).equals(dirtyKey)) {
+        if (!dirtyKeys.contains(keys.get(i))) {
           tree.addTerms(terms.get(i));
         }
       }
@@ -177,9 +174,10 @@ public final class TreeRebuilder {
     Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
     Map<Key, KeyState> currentStates = cutKey == null ? dirtyStates : dirtyStates.headMap(cutKey, true);
     currentStates.forEach((key, state) -> rebuild.tree.updateKey(key, KeyState.EMPTY, state));
+    var dirtyKeys = new HashSet<>(currentStates.keySet());
     rebuild.lastStoredKeyCount =
-        stored.runEntries().addToTree(rebuild.tree, currentStates.keySet().iterator(), lastKey)
-            + stored.rows().addToTree(rebuild.tree, currentStates.keySet().iterator(), lastKey);
+        stored.runEntries().addToTree(rebuild.tree, dirtyKeys, lastKey)
+            + stored.rows().addToTree(rebuild.tree, dirtyKeys, lastKey);
 
     rebuild.remaining = rebuild.remaining.startAfter(lastKey);
     if (lastKey == null) {
