@@ -1,5 +1,7 @@
 package dev.weir.storage.checkpoint;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -45,6 +47,10 @@ final class RunFlush {
   /** Compressing this much takes about as long as writing an index row. */
   private static final int BYTES_PER_PACER_UNIT = 256;
 
+  private static final int PREFETCH_COUNT = 32;
+
+  private record PendingEntry(Key key, KeyState state, int reference) {}
+
   /** The segments of one window, and its open run. */
   private static final class Window {
     final RunOutput output;
@@ -84,6 +90,12 @@ final class RunFlush {
 
   private final FlushedRuns result = new FlushedRuns();
   private final byte[] frame = new byte[2 * RunWriter.MAX_KEY_BYTES + RunWriter.MAX_VALUE_BYTES];
+
+  private final List<PendingEntry> pendingEntries = new ArrayList<>();
+
+  /** Keeps the JIT compiler from removing the loads of a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   private double endLogProgress;
   private final AtomicLong syncedBytes = new AtomicLong();
@@ -146,6 +158,7 @@ final class RunFlush {
           partitionIndex,
           flags -> (flags & Generation.RUN_CANDIDATE) != 0,
           entry -> addOrDeferEntry(partitionIndex, entry));
+      addPendingEntries(partitionIndex);
       finishRuns();
     }
     pages.finishPass();
@@ -176,13 +189,27 @@ final class RunFlush {
     }
     int passIndex = pages.assignPass(version.location());
     if (passIndex == 0) {
-      addEntry(partitionIndex, entry.key(), state, entry.reference());
+      pendingEntries.add(new PendingEntry(entry.key(), state, entry.reference()));
+      if (pendingEntries.size() == PREFETCH_COUNT) {
+        addPendingEntries(partitionIndex);
+      }
     } else {
       laterPasses
           .computeIfAbsent(passIndex, unused -> new Int2ObjectLinkedOpenHashMap<>())
           .computeIfAbsent(partitionIndex, unused -> new IntArrayList())
           .add(entry.reference());
     }
+  }
+
+  /** Key order is random in the log, so the frames are loaded together first. */
+  private void addPendingEntries(int partitionIndex) throws IOException {
+    for (PendingEntry entry : pendingEntries) {
+      prefetchSum += pages.touchFrame(entry.state().versions().get(0).location());
+    }
+    for (PendingEntry entry : pendingEntries) {
+      addEntry(partitionIndex, entry.key(), entry.state(), entry.reference());
+    }
+    pendingEntries.clear();
   }
 
   private void addEntry(int partitionIndex, Key key, KeyState state, int reference)

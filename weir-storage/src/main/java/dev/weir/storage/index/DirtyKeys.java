@@ -60,7 +60,14 @@ final class DirtyKeys {
 
   /** Returns the items whose references {@code filter} accepts, sorted by their hash prefix. */
   long[] listItems(IntPredicate filter) {
-    long[] sorted = items.longStream().filter(item -> filter.test((int) item)).toArray();
+    long[] selected = new long[items.size()];
+    int count = 0;
+    for (int i = 0; i < selected.length; i++) {
+      // Without a branch on the result, the filter's cache misses overlap.
+      selected[count] = items.getLong(i);
+      count += filter.test((int) selected[count]) ? 1 : 0;
+    }
+    long[] sorted = Arrays.copyOf(selected, count);
     Arrays.sort(sorted);
     return sorted;
   }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageReader {
   private static final ByteBuffer UNAVAILABLE = ByteBuffer.allocate(0);
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** About the frame of a compressed report. */
+  private static final int TOUCHED_BYTES = 6 * CACHE_LINE_BYTES;
 
   private final SegmentFiles files;
   private final FrameFormat format;
@@ -74,6 +78,21 @@ public final class PageReader {
             && format.isValid(address, frame)
         ? frame.position(FrameFormat.FRAME_HEADER_BYTES)
         : null;
+  }
+
+  /**
+   * Reads the first cache lines of a frame whose page is loaded, so that the cache misses of several
+   * frames overlap. The result has no meaning.
+   */
+  public int touchFrame(long address) {
+    ByteBuffer page = pages.getOrDefault(address & -pageBytes, UNAVAILABLE);
+    int startIndex = (int) (address & (pageBytes - 1));
+    int endIndex = Math.min(page.limit(), startIndex + TOUCHED_BYTES);
+    int sum = 0;
+    for (int index = startIndex; index < endIndex; index += CACHE_LINE_BYTES) {
+      sum += page.get(index);
+    }
+    return sum;
   }
 
   private boolean tryCopyBytes(long address, int startIndex, int endIndex, byte[] target)
