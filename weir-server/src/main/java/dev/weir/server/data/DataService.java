@@ -1,6 +1,5 @@
 package dev.weir.server.data;
 
-import dev.weir.server.loop.BatchingPolicy;
 import dev.weir.core.request.coordinator.Coordinator;
 import dev.weir.core.request.coordinator.DirectService;
 import dev.weir.core.request.coordinator.ReadResult;
@@ -18,6 +17,7 @@ import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.RetryAdvice;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.server.loop.BatchingPolicy;
 import dev.weir.server.loop.NettyEventLoop;
 import java.util.HashMap;
 import java.util.List;

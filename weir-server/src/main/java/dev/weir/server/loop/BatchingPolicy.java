@@ -79,7 +79,8 @@ public final class BatchingPolicy {
     frameCount++;
     // One paused client must not delay the others.
     long maxSpanNanos = SPAN_PER_INTERVAL * MAX_GROWTH_FACTOR * baseIntervalNanos;
-    spanSumNanos += Math.max(-maxSpanNanos, Math.min(maxSpanNanos, TimeUnit.MILLISECONDS.toNanos(spanMs)));
+    spanSumNanos +=
+        Math.max(-maxSpanNanos, Math.min(maxSpanNanos, TimeUnit.MILLISECONDS.toNanos(spanMs)));
   }
 
   /** Returns the longest interval for a node whose background work waits for its peers' replies. */

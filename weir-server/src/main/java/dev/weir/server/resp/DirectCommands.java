@@ -94,7 +94,8 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
       batch.addWrite(request, record.time(), record.recipients());
     }
     long receivedNanos = call.receipt.receivedNanos();
-    service.recordFrame(records.length, records[records.length - 1].time().wallMs() - records[0].time().wallMs());
+    service.recordFrame(
+        records.length, records[records.length - 1].time().wallMs() - records[0].time().wallMs());
     session.replies.coalescer.startFrame();
     service
         .getDirect()

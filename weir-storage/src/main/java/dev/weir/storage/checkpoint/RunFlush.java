@@ -1,7 +1,5 @@
 package dev.weir.storage.checkpoint;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
@@ -32,6 +30,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

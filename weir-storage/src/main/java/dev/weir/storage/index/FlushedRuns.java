@@ -1,10 +1,9 @@
 package dev.weir.storage.index;
 
-import dev.weir.storage.log.LiveFrames;
-import java.util.BitSet;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.log.Addresses;
+import dev.weir.storage.log.LiveFrames;
 import dev.weir.storage.log.SegmentTable;
 import dev.weir.storage.run.RunLocations;
 import dev.weir.storage.run.RunTable;
@@ -15,9 +14,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 

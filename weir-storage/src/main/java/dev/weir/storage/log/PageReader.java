@@ -81,8 +81,8 @@ public final class PageReader {
   }
 
   /**
-   * Reads the first cache lines of a frame whose page is loaded, so that the cache misses of several
-   * frames overlap. The result has no meaning.
+   * Reads the first cache lines of a frame whose page is loaded, so that the cache misses of
+   * several frames overlap. The result has no meaning.
    */
   public int touchFrame(long address) {
     ByteBuffer page = pages.getOrDefault(address & -pageBytes, UNAVAILABLE);

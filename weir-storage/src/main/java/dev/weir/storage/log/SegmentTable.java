@@ -1,6 +1,5 @@
 package dev.weir.storage.log;
 
-import java.util.BitSet;
 import dev.weir.core.store.ExpiryRange;
 import dev.weir.core.store.ExpiryTime;
 import dev.weir.core.version.Version;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

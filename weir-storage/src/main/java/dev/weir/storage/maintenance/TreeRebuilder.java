@@ -1,11 +1,5 @@
 package dev.weir.storage.maintenance;
 
-import dev.weir.storage.run.RunCursor;
-import dev.weir.storage.run.RunScan;
-import dev.weir.storage.run.RunReader;
-import dev.weir.storage.index.StoredPageReader;
-import java.util.Set;
-import java.util.HashSet;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyRange;
@@ -16,18 +10,22 @@ import dev.weir.core.store.tree.HashTree.KeyTerms;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import dev.weir.storage.index.PartitionSummary;
-import dev.weir.storage.index.StoredStates;
+import dev.weir.storage.index.StoredPageReader;
 import dev.weir.storage.run.LostEntriesException;
+import dev.weir.storage.run.RunCursor;
+import dev.weir.storage.run.RunReader;
+import dev.weir.storage.run.RunScan;
 import dev.weir.storage.state.KeyIndex;
 import dev.weir.storage.state.KeyIndex.TreeRebuild;
 import dev.weir.storage.state.StoreResources;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -148,7 +146,8 @@ public final class TreeRebuilder {
             active -> {
               var entries = new TermList();
               RunScan scan = runs.openScan(active, range);
-              for (RunCursor entry; entries.keys.size() < keyLimit && (entry = scan.nextEntry()) != null; ) {
+              for (RunCursor entry;
+                  entries.keys.size() < keyLimit && (entry = scan.nextEntry()) != null; ) {
                 entries.addKey(entry.getKey(), entry.getMetadata());
               }
               return entries;
@@ -172,7 +171,8 @@ public final class TreeRebuilder {
             PageLimit.ofKeyCount(dirtyKeyLimit),
             dirtyStates);
     Key lastKey = cutKey == null ? stored.lastKey() : cutKey;
-    Map<Key, KeyState> currentStates = cutKey == null ? dirtyStates : dirtyStates.headMap(cutKey, true);
+    Map<Key, KeyState> currentStates =
+        cutKey == null ? dirtyStates : dirtyStates.headMap(cutKey, true);
     currentStates.forEach((key, state) -> rebuild.tree.updateKey(key, KeyState.EMPTY, state));
     var dirtyKeys = new HashSet<>(currentStates.keySet());
     rebuild.lastStoredKeyCount =

@@ -2,8 +2,11 @@ package dev.weir.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -40,5 +43,16 @@ class LiveFramesTest {
       }
       assertThat(copy.getFirstFrameOffset(granuleOffset)).isEqualTo(firstOffset);
     }
+  }
+
+  @Example
+  void removalByGranulesKeepsAGranuleOfTwoFrames() {
+    var frames = new LiveFrames();
+    IntStream.of(0, 300, 400, 600, 900).forEach(frames::addFrame);
+
+    frames.removeFrames(BitSet.valueOf(new long[] {0b0111}));
+
+    assertThat(frames.findLiveGranule(0)).isEqualTo(256);
+    assertThat(frames.findLiveGranule(512)).isEqualTo(768);
   }
 }
