@@ -17,6 +17,7 @@
     <module>weir-server</module>
     <module>weir-client</module>
     <module>weir-bench</module>
+    <module>weir-indexer</module>
     <module>weir-sim</module>
     <module>weir-cli</module>
     <module>weir-ycsb</module>
@@ -94,6 +95,11 @@
       </dependency>
       <dependency>
         <groupId>dev.weir</groupId>
+        <artifactId>weir-indexer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
         <artifactId>weir-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -157,6 +163,11 @@
         <groupId>ch.qos.logback</groupId>
         <artifactId>logback-classic</artifactId>
         <version>1.6.8</version>
+      </dependency>
+      <dependency>
+        <groupId>redis.clients</groupId>
+        <artifactId>jedis</artifactId>
+        <version>8.0.2</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

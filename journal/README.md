@@ -14,6 +14,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [The only copy of a write is kept](orphaned-writes.md#040-never-discard) | The discard in the same entry |
 | [Expired keys are purged while a member is absent](purge.md) | |
 | [A restore is a plain merge](restore-as-merge.md) | [Origins](origins.md) for writers, which had replaced the restore rules of [backup](backup.md) |
+| [The spatial index](spatial-index.md) and its live map | |
 | [The change feed](change-feed.md), and [incremental backups and standbys](replication.md) | |
 
 ## Membership and recovery

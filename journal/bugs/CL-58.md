@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `example_map_serves_foreign_host_name.py` failed before, and passes. It needs ioredis, so it is not in the `ci` group. `ExamplesIT.mapRefusesAForeignHostName` fails without the fix.
 
 **Cost.** A reverse proxy in front of the example must send a loopback `Host`.
+
+`weir indexer` has replaced the example, whose two tests were deleted with it. The indexer uses the nodes' check of `Host`.

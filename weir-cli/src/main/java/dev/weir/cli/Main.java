@@ -11,6 +11,7 @@ import dev.weir.cli.command.FaultCommand;
 import dev.weir.cli.command.HostCommand;
 import dev.weir.cli.command.HotKeysCommand;
 import dev.weir.cli.command.ImportCommand;
+import dev.weir.cli.command.IndexerCommand;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
@@ -50,6 +51,7 @@ public final class Main {
           ServerCommand.class,
           HostCommand.class,
           ProxyCommand.class,
+          IndexerCommand.class,
           TrainCommand.class,
           ClusterCommand.class,
           StatusCommands.Status.class,

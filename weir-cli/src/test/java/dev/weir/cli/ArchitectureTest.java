@@ -52,6 +52,7 @@ class ArchitectureTest {
     "storage, storage core protocol",
     "server, server storage core protocol",
     "client, client protocol",
+    "indexer, indexer server client core protocol",
     "bench, bench client protocol"
   })
   void moduleUsesOnlyAllowedModules(String module, String allowedModules) {

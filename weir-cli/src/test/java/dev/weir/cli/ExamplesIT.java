@@ -141,31 +141,15 @@ class ExamplesIT {
   }
 
   @Test
-  void feedConsumersResumeAfterACrashAndStreamPositions() {
+  void geofenceResumesAfterACrash() {
     String key = "vehicle:{90}:position";
     String geofence = getCommand("python", "geofence") + getAddress(4) + " geofence.db";
     String position = "{\"latitude\":52.52,\"longitude\":13.4}";
     putValue(key, position, WriteOptions.ofWriter("vehicle-90", 1));
     assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " entered\n");
 
-    int mapPort = basePort + 35;
-    assertThat(
-            runUntilFirstLine(
-                getCommand("node", "map") + getAddress(4) + " " + mapPort,
-                "curl -sN 127.0.0.1:" + mapPort + "/positions | grep -m 1 vehicle"))
-        .contains(key, "52.52");
-
     client.delete(key.getBytes(UTF_8), WriteOptions.ofWriter("vehicle-90", 2)).join();
     assertThat(runUntilFirstLine(geofence, "cat output")).isEqualTo(key + " left\n");
-  }
-
-  @Test
-  void mapRefusesAForeignHostName() {
-    int mapPort = basePort + 36;
-    String request = "curl -s -m 30 -H 'Host: other.test' 127.0.0.1:" + mapPort + "/";
-
-    assertThat(runUntilFirstLine(getCommand("node", "map") + address + " " + mapPort, request))
-        .startsWith("Host must be localhost");
   }
 
   @Test

@@ -65,8 +65,17 @@ final class Programs {
   /** Starts {@code weir proxy}, and returns once it listens. The caller destroys the process. */
   static Process startProxy(Map<String, String> environment, Path logFile, String... arguments)
       throws IOException {
+    return startServer(
+        environment,
+        logFile,
+        Stream.concat(Stream.of("proxy"), Stream.of(arguments)).toArray(String[]::new));
+  }
+
+  /** As {@link #startProxy}, for the command that {@code arguments} starts with. */
+  static Process startServer(Map<String, String> environment, Path logFile, String... arguments)
+      throws IOException {
     List<String> command =
-        Stream.concat(Stream.of(LAUNCHER.toString(), "proxy"), Stream.of(arguments)).toList();
+        Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(arguments)).toList();
     ProcessBuilder builder = new ProcessBuilder(command).redirectError(logFile.toFile());
     builder.environment().put("WEIR_NO_BUILD", "1");
     builder.environment().putAll(environment);

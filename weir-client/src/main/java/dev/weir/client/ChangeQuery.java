@@ -55,6 +55,11 @@ public final class ChangeQuery {
     return match(glob.getBytes(UTF_8));
   }
 
+  /** Limits the existing keys of {@link #START} to those that have a value without a TTL. */
+  public ChangeQuery persistent() {
+    return new ChangeQuery(cursor, options.withOption("PERSISTENT"), blockMs);
+  }
+
   /** As {@link ScanQuery#fields}. */
   public ChangeQuery fields(String... paths) {
     return new ChangeQuery(cursor, options.withFields(paths), blockMs);
@@ -76,6 +81,10 @@ public final class ChangeQuery {
   /** Continues after the page that returned {@code pageCursor}. */
   public ChangeQuery after(String pageCursor) {
     return new ChangeQuery(Objects.requireNonNull(pageCursor), options, blockMs);
+  }
+
+  int selectSlot() {
+    return options.selectSlot();
   }
 
   CompletableFuture<ChangePage> awaitPage(

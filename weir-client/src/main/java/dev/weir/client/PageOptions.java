@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /** The options of a query for pages. Immutable. */
@@ -32,6 +33,19 @@ record PageOptions(Map<String, List<byte[]>> valuesByName) {
     }
     return withOption(
         "SLOTS", Integer.toString(first).getBytes(UTF_8), Integer.toString(last).getBytes(UTF_8));
+  }
+
+  /** Returns one of the selected slots at random. Its replicas have part of a page themselves. */
+  int selectSlot() {
+    List<byte[]> slots = valuesByName.get("SLOTS");
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return slots == null
+        ? random.nextInt(Slots.SLOT_COUNT)
+        : random.nextInt(parseSlot(slots.get(0)), parseSlot(slots.get(1)) + 1);
+  }
+
+  private static int parseSlot(byte[] digits) {
+    return Integer.parseInt(new String(digits, UTF_8));
   }
 
   PageOptions withFields(String... paths) {

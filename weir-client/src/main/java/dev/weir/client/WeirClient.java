@@ -260,7 +260,7 @@ public final class WeirClient implements AutoCloseable {
    * {@link ChangeQuery#block} adds to the timeout.
    */
   public CompletableFuture<ChangePage> getChanges(ChangeQuery query) {
-    return query.awaitPage(command -> submitBySlot(selectScanSlot(), command));
+    return query.awaitPage(command -> submitBySlot(query.selectSlot(), command));
   }
 
   /** Any node coordinates any such page, so a random slot spreads that work. */

@@ -21,7 +21,6 @@ import dev.weir.server.loop.StaleInputGuard;
 import dev.weir.server.resp.RespServer;
 import dev.weir.server.resp.Upstream;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -70,7 +69,9 @@ public final class ProxyServer implements AutoCloseable {
     Settings settings = options.settings();
     HostPort listen = options.listen();
     var address = new InetSocketAddress(listen.resolveListenAddress(), listen.port());
-    CredentialStore credentials = loadCredentials(options, address.getAddress());
+    CredentialStore credentials =
+        CredentialStore.loadForClients(
+            settings, options.environment(), listen, options.advertisedHost());
     LogConfigurator.setLevel(settings.get(ServerSettings.LOG_LEVEL));
     resources.push(credentials.startReloading("proxy-credentials"));
     var handshakes = new HandshakeScheduler("proxy-tls", System::nanoTime);
@@ -108,19 +109,6 @@ public final class ProxyServer implements AutoCloseable {
         () -> ServerProcess.drainRequests(loop, listener, () -> drainRequests(server, upstream)));
     LOG.info(
         "the proxy is listening on {} (TLS {})", listen, Tls.isEnabled(settings) ? "on" : "off");
-  }
-
-  private static CredentialStore loadCredentials(Options options, InetAddress listenAddress) {
-    return new CredentialStore(
-        options.settings(),
-        options.environment(),
-        options.advertisedHost(),
-        credentials -> {
-          if (!listenAddress.isLoopbackAddress()) {
-            credentials.checkForRemoteClients(options.listen());
-          }
-          HostPort.checkAdvertisedHost(options.advertisedHost());
-        });
   }
 
   /** Reaches the cluster, and then binds the port. */

@@ -4,7 +4,11 @@ import dev.weir.core.runtime.OperationException;
 import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.Security;
 import java.util.Deque;
 import java.util.List;
@@ -15,8 +19,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The parts of a process's life cycle that a node and a proxy share. Its methods block. */
-final class ServerProcess {
+/**
+ * The parts of a process's life cycle that a node, a proxy and an indexer share. Its methods block.
+ */
+public final class ServerProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
 
   /** Every acknowledged write is durable, so a close that waits for a stalled disk is abandoned. */
@@ -27,7 +33,7 @@ final class ServerProcess {
 
   private ServerProcess() {}
 
-  static void configureJvm() {
+  public static void configureJvm() {
     // The JDK reads these once, at the first lookup of the process.
     Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_SECONDS);
     Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_SECONDS);
@@ -39,7 +45,8 @@ final class ServerProcess {
    * Returns the exit status after an internal error of any loop. A termination signal runs {@code
    * closer} and exits with status 0.
    */
-  static int runUntilFailure(List<NettyEventLoop> loops, Supplier<CompletableFuture<?>> closer) {
+  public static int runUntilFailure(
+      List<NettyEventLoop> loops, Supplier<CompletableFuture<?>> closer) {
     CompletableFuture<?> failure =
         CompletableFuture.anyOf(
             loops.stream().map(NettyEventLoop::getFailure).toArray(CompletableFuture<?>[]::new));
@@ -86,7 +93,16 @@ final class ServerProcess {
     return result.join();
   }
 
-  static void closeResources(Deque<AutoCloseable> resources) {
+  /** For HTTP. After a half-close, the epoll transport would read a whole socket buffer unasked. */
+  public static EventLoopGroup startNioThread(String name, Deque<AutoCloseable> resources) {
+    var group =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(name), NioIoHandler.newFactory());
+    resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    return group;
+  }
+
+  public static void closeResources(Deque<AutoCloseable> resources) {
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();

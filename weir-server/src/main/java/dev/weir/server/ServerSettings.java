@@ -16,7 +16,7 @@ import org.slf4j.event.Level;
 
 /** Every setting that a node accepts. */
 public final class ServerSettings {
-  static final Setting<Level> LOG_LEVEL = Setting.ofEnum("log.level", Level.INFO);
+  public static final Setting<Level> LOG_LEVEL = Setting.ofEnum("log.level", Level.INFO);
 
   /** Off with {@code WEIR_FOOTPRINT=small}, whose nodes share their cores (journal/warm-up.md). */
   public static final Setting<Boolean> WARM_UP =

@@ -36,8 +36,6 @@ import dev.weir.storage.FingerprintFile;
 import dev.weir.storage.LogStore;
 import dev.weir.storage.io.DiskFaults;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,7 +48,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -106,7 +103,7 @@ public final class WeirServer implements AutoCloseable {
     resources.push(loop); // Again, because the loop must stop before the stores close.
     resources.push(new DirectoryMonitor(options.dataDirectory, loop::fail));
     DirectoryEpoch lineage = DirectoryFingerprint.startRecording(evidenceFile, store, blobs);
-    EventLoopGroup httpThread = startHttpThread(self.id() + "-http");
+    EventLoopGroup httpThread = ServerProcess.startNioThread(self.id() + "-http", resources);
     preload.join();
 
     HostPort listen = options.listen;
@@ -234,15 +231,6 @@ public final class WeirServer implements AutoCloseable {
 
   private HandshakeScheduler startHandshakeThread(String name) {
     return addResource(new HandshakeScheduler(name, System::nanoTime));
-  }
-
-  /** After a half-close, the epoll transport would read a whole socket buffer unasked. */
-  private EventLoopGroup startHttpThread(String name) {
-    var group =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(name), NioIoHandler.newFactory());
-    resources.push(() -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
-    return group;
   }
 
   /** Resources close in the reverse order of these calls. */

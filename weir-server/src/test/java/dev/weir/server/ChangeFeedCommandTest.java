@@ -54,6 +54,22 @@ class ChangeFeedCommandTest extends SharedCluster {
   }
 
   @Test
+  void limitsOnlyTheInitialScanToPersistentKeys() throws IOException {
+    client.call("KV.PUT", "van1", "kept", "WRITER", "w", "SEQ", "1");
+    client.call("KV.PUT", "van2", "history", "TTL", "3600");
+    String[] command = {"KV.CHANGES", "START", "MATCH", "van?", "PERSISTENT", "BLOCK", "30000"};
+    List<?> page = client.callForList(command);
+    assertThat(page.get(1).toString()).contains("kept").doesNotContain("history");
+
+    client.call("KV.PUT", "van1", "expiring", "WRITER", "w", "SEQ", "2", "TTL", "3600");
+    while (!page.get(1).toString().contains("expiring")) {
+      command[1] = (String) page.get(0);
+      page = client.callForList(command);
+      assertThat(asList(page.get(1))).isNotEmpty();
+    }
+  }
+
+  @Test
   void runsAWriteThatIsPipelinedBehindABlockedRead() throws Exception {
     client.appendCommand("KV.CHANGES", "START", "MATCH", "late", "BLOCK", "0").flush();
     Thread.sleep(1_700); // Longer than request.timeout_ms.
@@ -152,7 +168,7 @@ class ChangeFeedCommandTest extends SharedCluster {
   @CsvSource({
     "'', wrong number of arguments",
     "0, the first cursor is NOW or START",
-    "NOW PERSISTENT, unknown option",
+    "NOW CURSOR 0, unknown option",
     "NOW SLOTS 2 1, SLOTS needs first <= last",
     "NOW BLOCK -1, BLOCK must be an integer",
     "NOW LIMIT 0, LIMIT must be"

@@ -57,6 +57,11 @@ public final class ChangesCommand implements Callable<Integer> {
   @Option(names = "--until-caught-up", description = "Stop once all earlier writes are printed.")
   boolean stopsWhenCaughtUp;
 
+  @Option(
+      names = "--persistent",
+      description = "START lists only the keys with a value without a TTL.")
+  boolean isPersistentOnly;
+
   @Mixin KeyFilterOptions filter;
   @Mixin FieldsOption fields;
   @Mixin HostOptions options;
@@ -68,6 +73,7 @@ public final class ChangesCommand implements Callable<Integer> {
   public Integer call() {
     SlotRange range = SlotRange.parse(filter.slots);
     ChangeQuery query = ChangeQuery.NOW.slots(range.first(), range.last()).match(filter.glob);
+    query = isPersistentOnly ? query.persistent() : query;
     query = fields.paths == null ? query : query.fields(fields.paths);
     try (WeirClient client = options.createDataClient()) {
       CursorFile saved =

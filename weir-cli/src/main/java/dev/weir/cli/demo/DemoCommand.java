@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     sortOptions = false,
+    subcommands = MapDemoCommand.class,
     description =
         "Run fleet traffic through the triple fault on a temporary cluster, and test each promise."
             + " Takes about 3 minutes, and the first time also runs `weir train`.")
@@ -125,7 +126,9 @@ public final class DemoCommand implements Callable<Integer> {
             toDuration("--warmup-seconds", warmUpSeconds),
             toDuration("--baseline-seconds", baselineSeconds),
             toDuration("--fault-seconds", faultSeconds));
-    ClusterOptions options = createClusterOptions(sizing);
+    ClusterOptions options =
+        sizing.createClusterOptions(
+            basePort != null ? basePort : Ports.findBasePort(sizing.nodeCount() + 1), settings);
     if (outputDirectory != null) {
       BenchRun.createOutputDirectory(outputDirectory);
     }
@@ -186,20 +189,6 @@ public final class DemoCommand implements Callable<Integer> {
     config.convergenceShare = Math.max(0.01, Math.min(1, MAX_CHECKED_WRITE_RATE / writeRate));
     config.validate();
     return config;
-  }
-
-  private ClusterOptions createClusterOptions(DemoSizing sizing) {
-    Map<String, String> allSettings = new TreeMap<>(settings);
-    allSettings.put("fault_injection.enabled", "true");
-    allSettings.put("transfer.stall_timeout_ms", "off");
-    return new ClusterOptions(
-        sizing.nodeCount(),
-        basePort != null ? basePort : Ports.findBasePort(sizing.nodeCount() + 1),
-        sizing.getPartitionCount(),
-        allSettings,
-        sizing.firstPinnedCpu().isPresent() ? DemoSizing.CPUS_PER_NODE : 0,
-        sizing.firstPinnedCpu().orElse(0),
-        sizing.needsSmallNodes());
   }
 
   private Path createDirectory(BenchConfig config, DemoSizing sizing) {

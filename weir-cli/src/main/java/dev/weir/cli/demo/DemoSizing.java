@@ -1,9 +1,12 @@
 package dev.weir.cli.demo;
 
 import dev.weir.cli.api.CommandException;
+import dev.weir.cli.local.ClusterOptions;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 
 /**
  * The cluster and the load that fit a machine.
@@ -59,6 +62,21 @@ record DemoSizing(int coreCount, int nodeCount, int writeRate, OptionalInt first
   /** With fewer cores than JVMs, optimizing compilers would take most of the CPU time. */
   boolean needsSmallNodes() {
     return coreCount < MIN_CORE_COUNT_FOR_ALL_NODES;
+  }
+
+  /** The nodes accept injected faults, and never abort a hung transfer. */
+  ClusterOptions createClusterOptions(int basePort, Map<String, String> settings) {
+    Map<String, String> allSettings = new TreeMap<>(settings);
+    allSettings.put("fault_injection.enabled", "true");
+    allSettings.put("transfer.stall_timeout_ms", "off");
+    return new ClusterOptions(
+        nodeCount,
+        basePort,
+        getPartitionCount(),
+        allSettings,
+        firstPinnedCpu.isPresent() ? CPUS_PER_NODE : 0,
+        firstPinnedCpu.orElse(0),
+        needsSmallNodes());
   }
 
   String describe() {

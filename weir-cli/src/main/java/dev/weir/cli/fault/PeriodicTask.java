@@ -8,11 +8,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats an action on its own thread. A failure ends the repetition and is thrown by close. */
-final class PeriodicTask implements AutoCloseable {
+public final class PeriodicTask implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final CompletableFuture<Void> finished;
 
-  PeriodicTask(String name, Duration interval, Runnable action) {
+  public PeriodicTask(String name, Duration interval, Runnable action) {
     finished =
         CompletableFuture.runAsync(
             () -> repeatAction(interval, action),

@@ -42,10 +42,15 @@ public record ScanFilter(
   }
 
   public boolean selectsKey(Key key, List<Version> versions) {
+    return (!isPersistentOnly || versions.stream().anyMatch(ScanFilter::isPersistentValue))
+        && matchesKey(key);
+  }
+
+  /** Ignores {@link #isPersistentOnly}, because a key that loses such a value has changed too. */
+  public boolean matchesKey(Key key) {
     int slot = key.getSlot();
     return slot >= firstSlot
         && slot <= lastSlot
-        && (!isPersistentOnly || versions.stream().anyMatch(ScanFilter::isPersistentValue))
         && glob.matches(key.getBytes())
         && readableKeys.matches(key.getBytes());
   }

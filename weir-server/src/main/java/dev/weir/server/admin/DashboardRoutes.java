@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,24 +16,45 @@ import java.util.concurrent.CompletableFuture;
  * start, so that serving them never waits for a disk.
  */
 public final class DashboardRoutes {
+  private static final Map<String, String> MEDIA_TYPES =
+      Map.of(
+          "html",
+          "text/html",
+          "css",
+          "text/css",
+          "svg",
+          "image/svg+xml",
+          "js",
+          "text/javascript",
+          "json",
+          "application/json");
+
   private DashboardRoutes() {}
 
   public static void registerRoutes(Router router) {
-    addFile(router, "/", "index.html", "text/html");
-    addFile(router, "/dashboard/style.css", "style.css", "text/css");
-    addFile(router, "/dashboard/icon.svg", "icon.svg", "image/svg+xml");
-    for (String name : List.of("main.js", "charts.js", "cluster.js", "lookup.js", "common.js")) {
-      addFile(router, "/dashboard/" + name, name, "text/javascript");
+    addFile(router, "/", DashboardRoutes.class, "dashboard/index.html");
+    for (String name :
+        List.of(
+            "style.css",
+            "icon.svg",
+            "main.js",
+            "charts.js",
+            "cluster.js",
+            "lookup.js",
+            "common.js")) {
+      addFile(router, "/dashboard/" + name, DashboardRoutes.class, "dashboard/" + name);
     }
   }
 
-  private static void addFile(Router router, String path, String name, String mediaType) {
-    try (InputStream resource = DashboardRoutes.class.getResourceAsStream("dashboard/" + name)) {
+  /** Serves the resource {@code name} of {@code owner}. */
+  public static void addFile(Router router, String path, Class<?> owner, String name) {
+    String mediaType = MEDIA_TYPES.get(name.substring(name.lastIndexOf('.') + 1));
+    try (InputStream resource = owner.getResourceAsStream(name)) {
       byte[] body = Objects.requireNonNull(resource, name).readAllBytes();
       HttpReply reply = HttpReply.ofBytes(200, mediaType + "; charset=utf-8", body);
       router.addRoute("GET", path, Access.PUBLIC, call -> CompletableFuture.completedFuture(reply));
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read dashboard resource " + name, e);
+      throw new UncheckedIOException("cannot read the resource " + name, e);
     }
   }
 }

@@ -55,6 +55,22 @@ public final class CredentialStore {
     }
   }
 
+  /** For a process that is no node. Beyond loopback, it needs the client password. */
+  public static CredentialStore loadForClients(
+      Settings settings, Map<String, String> environment, HostPort listen, String advertisedHost) {
+    boolean isLoopback = listen.resolveListenAddress().isLoopbackAddress();
+    return new CredentialStore(
+        settings,
+        environment,
+        advertisedHost,
+        credentials -> {
+          if (!isLoopback) {
+            credentials.checkForRemoteClients(listen);
+          }
+          HostPort.checkAdvertisedHost(advertisedHost);
+        });
+  }
+
   private static @Nullable ReloadableValue<TlsContexts> loadTlsContexts(
       Settings settings, String advertisedHost) {
     if (Tls.SETTINGS.stream().noneMatch(setting -> settings.isOverridden(setting.name()))) {

@@ -1,7 +1,6 @@
 package dev.weir.server.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.request.feed.ChangeQuery;
@@ -15,11 +14,8 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.ScanArguments;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +29,14 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
   private static final long HEARTBEAT_INTERVAL_MS = 5_000;
 
   private static final String FAILURE_FIELDS = "retry: 500\nevent: failure\ndata: ";
-  private static final byte[] EVENT_END = {'\n', '\n'};
 
   private record PageBody(String cursor, boolean caughtUp, List<DataRoutes.EntryBody> entries) {}
 
   @Override
   public CompletableFuture<HttpReply> handle(HttpCall call) {
-    call.checkParameterNames(Set.of("cursor", "slots", "match", "limit", "block", "fields"));
-    boolean isStream = acceptsEvents(call.headers());
+    call.checkParameterNames(
+        Set.of("cursor", "slots", "match", "persistent", "limit", "block", "fields"));
+    boolean isStream = HttpReply.acceptsEvents(call.headers());
     String lastEventId = call.headers().get("last-event-id", "");
     byte[] cursor =
         isStream && !lastEventId.isEmpty()
@@ -65,17 +61,15 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
         });
   }
 
-  private static boolean acceptsEvents(HttpHeaders headers) {
-    return headers.get(HttpHeaderNames.ACCEPT, "").contains(HttpReply.EVENT_STREAM_TYPE);
-  }
-
   /** A browser does not reconnect after an error status, so a temporary error is an event too. */
   static boolean startsStream(HttpRequest request, HttpReply reply) {
     boolean isTemporary =
         reply.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()
             || reply.status() == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
     return reply.contentType().equals(HttpReply.EVENT_STREAM_TYPE)
-        || (isTemporary && request.uri().startsWith(PATH) && acceptsEvents(request.headers()));
+        || (isTemporary
+            && request.uri().startsWith(PATH)
+            && HttpReply.acceptsEvents(request.headers()));
   }
 
   private CompletableFuture<HttpReply> readPage(
@@ -128,7 +122,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
   private HttpReply describeEvent(
       ChangeQuery query, ChangeResult page, String cursor, HttpReply json) {
     ChangeQuery nextQuery = query.withCursor(page.cursor(), HEARTBEAT_INTERVAL_MS);
-    return toEvent("id: " + cursor + "\ndata: ", json, call -> readNextEvent(call, nextQuery));
+    return json.toEvent("id: " + cursor + "\ndata: ", call -> readNextEvent(call, nextQuery));
   }
 
   /** {@code query} has the patterns that the user had when the stream started. */
@@ -141,22 +135,6 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
 
   /** Returns the event that ends a stream with the body of {@code error}. */
   static HttpReply toFailureEvent(HttpReply error) {
-    return toEvent(FAILURE_FIELDS, error, null);
-  }
-
-  private static HttpReply toEvent(String fields, HttpReply json, @Nullable Route nextEvent) {
-    return new HttpReply(
-        200,
-        HttpReply.EVENT_STREAM_TYPE,
-        () -> {
-          byte[] data = json.body().get();
-          return ByteBuffer.allocate(fields.length() + data.length + EVENT_END.length)
-              .put(fields.getBytes(US_ASCII))
-              .put(data)
-              .put(EVENT_END)
-              .array();
-        },
-        json.resultBytes(),
-        nextEvent);
+    return error.toEvent(FAILURE_FIELDS, null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -7,9 +9,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,7 @@ public record HttpReply(
     long resultBytes,
     @Nullable Route nextEvent) {
   static final String EVENT_STREAM_TYPE = "text/event-stream";
+  private static final byte[] EVENT_END = {'\n', '\n'};
 
   /** Writes properties in snake_case. */
   public static final ObjectMapper JSON =
@@ -67,6 +73,27 @@ public record HttpReply(
 
   public static HttpReply ofBytes(int status, String contentType, byte[] body) {
     return new HttpReply(status, contentType, () -> body);
+  }
+
+  public static boolean acceptsEvents(HttpHeaders headers) {
+    return headers.get(HttpHeaderNames.ACCEPT, "").contains(EVENT_STREAM_TYPE);
+  }
+
+  /** Returns a server-sent event with this body. {@code fields} ends with "data: ". */
+  public HttpReply toEvent(String fields, @Nullable Route next) {
+    return new HttpReply(
+        200,
+        EVENT_STREAM_TYPE,
+        () -> {
+          byte[] data = body.get();
+          return ByteBuffer.allocate(fields.length() + data.length + EVENT_END.length)
+              .put(fields.getBytes(US_ASCII))
+              .put(data)
+              .put(EVENT_END)
+              .array();
+        },
+        resultBytes,
+        next);
   }
 
   HttpReply serializeBody() {

@@ -25,6 +25,13 @@ public final class DeduplicatingLog {
     }
   }
 
+  /** {@code detail} may differ each time. */
+  public void warn(String message, String detail) {
+    if (isFirstInPeriod(message)) {
+      log.warn("{}: {}", message, detail.replaceAll("\\p{Cc}", "?"));
+    }
+  }
+
   public void error(String message, Throwable cause) {
     if (isFirstInPeriod(message)) {
       log.error("{}", message, cause);

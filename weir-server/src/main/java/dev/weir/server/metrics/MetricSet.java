@@ -15,13 +15,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Collects the samples of one scrape. {@code labels} alternate names and values. */
-final class MetricSet {
+public final class MetricSet {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
   /** The exposition format appends {@code _total} to {@code name}. */
-  MetricSet addCounter(String name, String help, Number value, String... labels) {
+  public MetricSet addCounter(String name, String help, Number value, String... labels) {
     counters
         .computeIfAbsent(name, unused -> CounterSnapshot.builder().name(name).help(help))
         .dataPoint(
@@ -30,7 +30,7 @@ final class MetricSet {
     return this;
   }
 
-  MetricSet addGauge(String name, String help, Number value, String... labels) {
+  public MetricSet addGauge(String name, String help, Number value, String... labels) {
     gauges
         .computeIfAbsent(name, unused -> GaugeSnapshot.builder().name(name).help(help))
         .dataPoint(
@@ -54,7 +54,7 @@ final class MetricSet {
   }
 
   /** Returns the samples in the Prometheus text format. */
-  byte[] encodeText() {
+  public byte[] encodeText() {
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, toSnapshots());

@@ -16,7 +16,7 @@ final class ScanOptions {
   private static final List<String> SCAN_NAMES =
       List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT", "FIELDS");
   private static final List<String> CHANGE_NAMES =
-      List.of("SLOTS", "MATCH", "LIMIT", "BLOCK", "WITHEXPIRY", "FIELDS");
+      List.of("SLOTS", "MATCH", "PERSISTENT", "LIMIT", "BLOCK", "WITHEXPIRY", "FIELDS");
 
   private final List<String> names;
   private final byte[][] arguments;

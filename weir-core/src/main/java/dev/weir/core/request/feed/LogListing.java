@@ -133,7 +133,7 @@ final class LogListing {
     var key = new Key(entry.copyKey());
     matchedBytes += key.getBytes().length;
     boolean isListed = listedKeys.contains(key);
-    if (!isListed && !request.filter().selectsKey(key, List.of())) {
+    if (!isListed && !request.filter().matchesKey(key)) {
       return;
     }
     boolean isLarge = entry.getValueBytes() >= MIN_LARGE_KEY_BYTES;
