@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
  * which bounds the queue of a congested path. Event loop only.
  */
 final class FlushScheduler {
-  static final int WINDOW_FLUSH_COUNT = 24;
+  static final int WINDOW_FLUSH_COUNT = 32;
 
   /** {@code firstIndex} is the command index of the flush's first request. */
   private record Flush(WriteBatcher batcher, long firstIndex) {
