@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from suite import faults
-from suite.cluster import HOST, HTTP, REPLICA_COUNT, REQUEST_TIMEOUT_SECONDS, delete_evidence
+from suite.cluster import HOST, HTTP, PORTS_PER_NODE, REPLICA_COUNT, REQUEST_TIMEOUT_SECONDS, delete_evidence
 from suite.fixture import REPORT_INTERVAL_SECONDS, WRITES_PER_READ
 from suite.host import PROBE_SOURCE
 from suite.latency import VALUE_SAMPLE_SHARE
@@ -26,12 +26,12 @@ from suite.processes import Process, create_environment, log_progress, run_in_ba
 from .plan import (
     FORMATION_SECONDS,
     GENERATOR_START_SECONDS,
+    NODES_PER_GENERATOR,
     PROBE_MODES,
     PROBE_SECONDS,
     PROBE_SLOT_SECONDS,
     PROBE_WARMUP_SECONDS,
     PROXY_CLIENT,
-    SERVERS_PER_GENERATOR,
     ZONE_COUNT,
 )
 from .sampler import Sampler
@@ -73,7 +73,8 @@ class Machine(ExitStack):
         self.pause_lock = threading.Lock()
         self.data_directory = Path(tempfile.mkdtemp(prefix="weir-fleet-", dir=options.data_directory)).resolve()
         self.callback(shutil.rmtree, self.data_directory)
-        self.callback(delete_evidence, self.data_directory / "node")
+        self.node_directories = [self.data_directory / f"node-{index}" for index in range(plan.nodes_per_server)]
+        self.callback(self.delete_evidence)
         self.callback(self.kill_process)
 
     def run_plan(self):
@@ -96,13 +97,19 @@ class Machine(ExitStack):
         sleep_until(plan.end_time)
         self.process.require_running()
 
+    def delete_evidence(self):
+        for directory in self.node_directories:
+            delete_evidence(directory)
+
     def start_process(self, command, log_file, java_options=""):
         self.process = self.create_process(command, log_file, java_options)
 
     def create_process(self, command, log_file, java_options=""):
         # A killed JVM leaves its unpacked native libraries behind.
         java_options = f"-Djava.io.tmpdir={self.data_directory} {java_options}"
-        return Process(command, self.cpus, log_file, create_environment(WEIR_JAVA_OPTS=java_options, **SECRETS))
+        node_count = str(self.plan.nodes_per_server)
+        environment = create_environment(WEIR_JAVA_OPTS=java_options, WEIR_PROCESS_NODE_COUNT=node_count, **SECRETS)
+        return Process(command, self.cpus, log_file, environment)
 
     def kill_process(self):
         for process in self.list_processes():
@@ -135,17 +142,25 @@ class Machine(ExitStack):
             self.pause_process(pause_seconds)
             self.imitated_steal_ms += 1000 * pause_seconds * len(self.cpus)
 
-    def send_request(self, index, method, path, timeout_seconds=REQUEST_TIMEOUT_SECONDS):
+    def send_request(self, index, method, path, timeout_seconds=REQUEST_TIMEOUT_SECONDS, node_index=0):
         headers = {"Authorization": f"Bearer {SECRETS['WEIR_OPERATOR_PASSWORD']}"}
         request = urllib.request.Request(
-            f"http://{self.plan.get_address(index, 1)}{path}", None, headers, method=method
+            f"http://{self.plan.get_address(index, PORTS_PER_NODE * node_index + 1)}{path}",
+            None,
+            headers,
+            method=method,
         )
         with HTTP.open(request, timeout=timeout_seconds) as response:
             return response.read().decode()
 
+    def send_local_requests(self, method, path, timeout_seconds=REQUEST_TIMEOUT_SECONDS):
+        """Returns the concatenated replies of this machine's nodes."""
+        node_indexes = range(self.plan.nodes_per_server)
+        return "".join(self.send_request(self.index, method, path, timeout_seconds, each) for each in node_indexes)
+
     def read_metrics(self):
         with suppress(OSError):
-            return self.send_request(self.index, "GET", "/metrics", METRICS_TIMEOUT_SECONDS) if self.is_serving else ""
+            return self.send_local_requests("GET", "/metrics", METRICS_TIMEOUT_SECONDS) if self.is_serving else ""
         return ""
 
     def start_probe(self, role, arguments, log_file):
@@ -155,7 +170,7 @@ class Machine(ExitStack):
 
     def start_node(self):
         plan = self.plan
-        command = [self.options.server, "server", "--data-dir", self.data_directory / "node"]
+        command = [self.options.server, "server", "--data-dir", self.node_directories[0]]
         command += ["--name", f"n{self.index}", "--zone", f"z{self.index % ZONE_COUNT}"]
         command += [
             "--listen",
@@ -165,6 +180,11 @@ class Machine(ExitStack):
             "--seeds",
             self.get_seeds(),
         ]
+        # The process that `weir host run` would start, without a supervisor that would undo a fault.
+        for index, directory in list(enumerate(self.node_directories))[1:]:
+            address = plan.get_address(self.index, PORTS_PER_NODE * index)
+            command += ["--further-node", directory, f"n{self.index}-{index}", address]
+        command += [f"--set=disk.node_count={plan.nodes_per_server}"]
         command += [f"--set={setting}" for setting in (*faults.SETTINGS, *self.options.settings)]
         command += [f"--exit-with-pid={os.getpid()}"]
         self.start_process(command, self.data_directory / "node.log", self.options.java_options)
@@ -189,7 +209,7 @@ class Machine(ExitStack):
             if run.scenario == "reboot" and self.index % ZONE_COUNT == ZONE_COUNT - 1:
                 sleep_until(start_time)
                 self.kill_process()
-                delete_evidence(self.data_directory / "node")
+                self.delete_evidence()
                 sleep_until(end_time)
                 self.start_node()
             elif run.scenario == "fault" and self.index == plan.divergent_index:
@@ -197,9 +217,9 @@ class Machine(ExitStack):
                 self.pause_process(faults.DIVERGENCE_SECONDS)
             elif run.scenario == "fault" and self.index == plan.sick_index:
                 sleep_until(start_time)
-                self.send_request(self.index, "POST", f"/v1/faults/disk-delay?delay_ms={faults.SLOW_SYNC_DELAY_MS}")
+                self.send_local_requests("POST", f"/v1/faults/disk-delay?delay_ms={faults.SLOW_SYNC_DELAY_MS}")
                 sleep_until(end_time)
-                self.send_request(self.index, "POST", "/v1/faults/disk-delay?delay_ms=0")
+                self.send_local_requests("POST", "/v1/faults/disk-delay?delay_ms=0")
 
     def run_spare(self):
         plan = self.plan
@@ -207,7 +227,7 @@ class Machine(ExitStack):
         if self.index == plan.spares[0]:
             wait_until("node n0", FORMATION_SECONDS, partial(self.is_listening, 0))
             command = [self.options.server, "cluster", "init", "--host", plan.get_address(0)]
-            self.start_process([*command, "--expect-nodes", plan.server_count], self.output_directory / "init.log")
+            self.start_process([*command, "--expect-nodes", plan.node_count], self.output_directory / "init.log")
             self.process.wait_for_success(FORMATION_SECONDS + GENERATOR_START_SECONDS)
         sleep_until(plan.runs[0].start_time)
         self.start_node()
@@ -264,7 +284,7 @@ class Machine(ExitStack):
         plan = self.plan
         generator_index, generator_count = plan.generators.index(self.index), len(plan.generators)
         for mode in PROBE_MODES if plan.has_floor else ():
-            servers = (SERVERS_PER_GENERATOR * generator_index, SERVERS_PER_GENERATOR)
+            servers = (NODES_PER_GENERATOR * generator_index, NODES_PER_GENERATOR)
             arguments = ["direct", *(servers if mode == "sharded" else (0, plan.server_count))]
             arguments += [plan.write_rate // generator_count, PROBE_BATCH_MICROS[mode]]
             sleep_until(plan.get_probe_time(mode))
@@ -276,6 +296,7 @@ class Machine(ExitStack):
             directory = self.data_directory / run.name
             command = [self.options.generator, "bench", "--host", self.get_seeds()]
             command += ["--workload", "mixed", "--distribution", "zipf", "--payload", plan.payload, "--threads", 2]
+            command += ["--client-threads", self.options.client_threads]
             command += ["--read-rate", plan.write_rate // WRITES_PER_READ, "--watch-node", f"n{plan.sick_index}"]
             command += ["--vehicles", plan.write_rate * REPORT_INTERVAL_SECONDS, "--start-at", 1000 * run.start_time]
             command += ["--generator-count", generator_count, "--generator-index", generator_index]

@@ -7,8 +7,8 @@ from functools import cached_property
 from suite.cluster import PORTS_PER_NODE
 from suite.load import CLIENTS, Phase
 
-SERVERS_PER_GENERATOR = 6
-WRITES_PER_SERVER = 10_000 / 3
+NODES_PER_GENERATOR = 6
+WRITES_PER_NODE = 10_000 / 3
 ZONE_COUNT = 3
 PLAN_FILE = "plan.json"
 SCENARIOS = ("fault", "reboot", "steps")
@@ -73,6 +73,7 @@ class Plan:
     duration_factor: float
     read_back_seconds: int
     has_floor: bool
+    nodes_per_server: int
 
     @classmethod
     def load(cls, directory):
@@ -86,6 +87,10 @@ class Plan:
         return range(self.server_count)
 
     @property
+    def node_count(self):
+        return self.server_count * self.nodes_per_server
+
+    @property
     def spares(self):
         """The first also runs the operator's commands."""
         fault_count = sum(name.startswith("fault") for name in self.run_names)
@@ -93,11 +98,11 @@ class Plan:
 
     @property
     def generators(self):
-        return range(self.spares.stop, self.spares.stop + self.server_count // SERVERS_PER_GENERATOR)
+        return range(self.spares.stop, self.spares.stop + self.node_count // NODES_PER_GENERATOR)
 
     @property
     def write_rate(self):
-        return round(self.server_count * WRITES_PER_SERVER * self.rate_factor)
+        return round(self.node_count * WRITES_PER_NODE * self.rate_factor)
 
     @property
     def sick_index(self):
@@ -112,7 +117,7 @@ class Plan:
 
     def get_port(self, index):
         """Machines that share a host name get different ports."""
-        return self.base_port + (0 if "{" in self.host_pattern else PORTS_PER_NODE * index)
+        return self.base_port + (0 if "{" in self.host_pattern else PORTS_PER_NODE * self.nodes_per_server * index)
 
     def get_address(self, index, port_offset=0):
         return f"{self.get_host(index)}:{self.get_port(index) + port_offset}"

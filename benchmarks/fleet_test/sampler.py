@@ -70,7 +70,10 @@ class Sampler:
             sample.update(counters)
         for name, value in re.findall(r"^(weir_\w+) (\S+)$", self.machine.read_metrics(), re.MULTILINE):
             if name in METRIC_NAMES:
-                sample[METRIC_NAMES[name]] = round(float(value), 3)
+                # A machine with several nodes has their highest age, and the sum of their counts.
+                combine = max if name.endswith("_seconds") else sum
+                previous = [sample[METRIC_NAMES[name]]] if METRIC_NAMES[name] in sample else []
+                sample[METRIC_NAMES[name]] = combine([*previous, round(float(value), 3)])
         return sample
 
     def read_thread(self, directory, is_proxy):
