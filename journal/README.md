@@ -31,6 +31,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [A starved node puts recovery first](starved-node.md) | The three windows per source, and the limits of [a starved catch-up](starved-catch-up.md) |
 | [Loop slices and rate rules](background-slices.md) | The admission of steps in the [first scheduler](background-scheduler.md) |
 | [The upgrade is a network partition](zone-upgrade.md) | [The rolling upgrade](rolling-upgrade.md) and its feature gates |
+| [Checks before a membership change](membership-checks.md) | |
 
 ## Requests and storage
 
@@ -42,6 +43,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
 | [A batch as the unit of the write path](batched-store-path.md) | |
 | [The storage engine](storage-engine.md), [a full disk](full-disk.md) and [one budget for values](value-budget.md) | |
+| [Users, key patterns and the audit log](users.md) | |
 | [Sorted runs](sorted-runs.md) | The uncompressed [history of 0.3.0](history-steady-state.md) |
 
 ## Checks and measurements

@@ -166,7 +166,7 @@ groups:
           summary: "{{ $labels.instance }} refuses peer handshakes. Its log has the cause."
           runbook: docs/security.md#monitoring
       - alert: WeirHealthCheckFailing
-        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|READS_FAILING|DISK_ERROR|DISK_FULL|HANDOFF_FAILING|KEY_ERROR|CLOCK_SKEW|CLOCK_NOT_STARTED"}) > 0
+        expr: max by (code) (weir_cluster_failed_checks{code=~"NOT_JOINED|NODE_UNKNOWN|READS_FAILING|DISK_ERROR|DISK_FULL|HANDOFF_FAILING|KEY_ERROR|CLOCK_SKEW|CLOCK_NOT_STARTED|ZONE_REDUNDANCY_LOST"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

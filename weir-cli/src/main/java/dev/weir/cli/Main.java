@@ -22,6 +22,7 @@ import dev.weir.cli.command.StatusCommands;
 import dev.weir.cli.command.TransferCommand;
 import dev.weir.cli.command.UserCommand;
 import dev.weir.cli.demo.DemoCommand;
+import dev.weir.cli.export.StandardOutput;
 import dev.weir.cli.proxy.ProxyCommand;
 import dev.weir.cli.train.TrainCommand;
 import dev.weir.client.WeirException;
@@ -116,7 +117,9 @@ public final class Main {
     int exitCode = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.commandSpec().commandLine();
     if (exitCode == ExitCode.OK && (command.getOut().checkError() || System.out.checkError())) {
-      command.getErr().println("weir: cannot write to standard output");
+      if (!StandardOutput.isBrokenPipe()) {
+        command.getErr().println("weir: cannot write to standard output");
+      }
       return ExitCode.SOFTWARE;
     }
     return exitCode;

@@ -219,6 +219,7 @@ class AuthorizationTest {
                 "POST /v1/nodes/{name}/replace",
                 "POST /v1/hosts/{id}/add",
                 "POST /v1/hosts/{id}/remove",
+                "POST /v1/hosts/{id}/replace",
                 "POST /v1/transfers/{id}/abort",
                 "POST /v1/transfers/{id}/force",
                 "GET /v1/backup/layout",

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.weir.cli.api.HostClient;
 import dev.weir.cli.host.HostRestart;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -16,37 +17,58 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "host",
     subcommands = HostRunCommand.class,
-    description = "Run, add, restart and remove all nodes of a host.")
+    description = "Run, add, restart, replace and remove all nodes of a host.")
 public final class HostCommand {
   private static final String ID_HELP = "The host's --host-id, or else its advertised address.";
+  private static final String ACCEPT_DATA_LOSS_HELP =
+      "Give up the host even if it may hold the last copy of acknowledged writes.";
   private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(10);
 
-  @Command(name = "add", description = "Join the started nodes of a host.")
-  void addHost(
-      @Parameters(paramLabel = "ID", description = ID_HELP) String hostId,
-      @Mixin ChangeOptions change,
-      @Mixin HostOptions options) {
-    change.requestChange(options, HostClient.getPath(hostId) + "/add", Map.of());
+  @Command(name = "add", description = "Join the started nodes of hosts.")
+  void addHosts(
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",", description = ID_HELP)
+          List<String> hostIds,
+      @Mixin MembershipOptions options) {
+    options.requestChange(getPath(hostIds, "add"), Map.of(), row -> false);
   }
 
-  @Command(name = "remove", description = "Move a host's data away, then ban its nodes' names.")
-  void removeHost(
-      @Parameters(paramLabel = "ID", description = ID_HELP) String hostId,
-      @Option(
-              names = "--force",
-              description = "For a destroyed host: copy from the other replicas.")
+  @Command(name = "remove", description = "Move the hosts' data away, then ban their nodes' names.")
+  void removeHosts(
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",", description = ID_HELP)
+          List<String> hostIds,
+      @Option(names = "--force", description = "For destroyed hosts: copy from the other replicas.")
           boolean force,
-      @Option(
-              names = "--accept-data-loss",
-              description =
-                  "Give up the host even if it may hold the last copy of acknowledged writes.")
+      @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
           boolean acceptDataLoss,
-      @Mixin ChangeOptions change,
-      @Mixin HostOptions options) {
-    change.requestChange(
-        options,
-        HostClient.getPath(hostId) + "/remove",
-        Map.of("force", force, "accept_data_loss", acceptDataLoss));
+      @Mixin MembershipOptions options) {
+    options.requestChange(
+        getPath(hostIds, "remove"),
+        Map.of("force", force, "accept_data_loss", acceptDataLoss),
+        row -> hostIds.contains(row.path("host_id").asText()));
+  }
+
+  @Command(name = "replace", description = "Move the hosts' partitions to started hosts.")
+  void replaceHosts(
+      @Parameters(paramLabel = "ID", arity = "1..*", split = ",", description = ID_HELP)
+          List<String> hostIds,
+      @Option(
+              names = "--with",
+              required = true,
+              split = ",",
+              paramLabel = "NEW_ID",
+              description = "One for each ID.")
+          List<String> newHostIds,
+      @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
+          boolean acceptDataLoss,
+      @Mixin MembershipOptions options) {
+    options.requestChange(
+        getPath(hostIds, "replace"),
+        Map.of("accept_data_loss", acceptDataLoss, "with", String.join(",", newHostIds)),
+        row -> hostIds.contains(row.path("host_id").asText()));
+  }
+
+  private static String getPath(List<String> hostIds, String action) {
+    return HostClient.getPath(String.join(",", hostIds)) + "/" + action;
   }
 
   @Command(

@@ -12,6 +12,7 @@ import dev.weir.cli.api.NodeAddress;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,11 +50,34 @@ public final class HotKeysCommand implements Runnable {
                 silentNodes.add(name);
               }
             });
-    rows.stream()
+    reply.putArray("hot_keys").addAll(selectTopRows(rows));
+    reply.putArray("totals").addAll(selectTopRows(sumByKey(rows)));
+    host.printReply(reply, HotKeysCommand::printKeys);
+  }
+
+  private static List<JsonNode> selectTopRows(Collection<? extends JsonNode> rows) {
+    return rows.stream()
         .sorted(Comparator.comparingDouble(HotKeysCommand::getRequestRate).reversed())
         .limit(ROW_COUNT)
-        .forEach(reply.putArray("hot_keys")::add);
-    host.printReply(reply, HotKeysCommand::printKeys);
+        .map(JsonNode.class::cast)
+        .toList();
+  }
+
+  static Collection<ObjectNode> sumByKey(List<JsonNode> rows) {
+    Map<String, ObjectNode> totals = new TreeMap<>();
+    for (JsonNode row : rows) {
+      ObjectNode total =
+          totals.computeIfAbsent(
+              row.path("key").asText(),
+              key -> JsonNodeFactory.instance.objectNode().put("key", key));
+      for (String field : List.of("writes_per_second", "reads_per_second")) {
+        total.put(
+            field,
+            Math.rint(10 * (total.path(field).asDouble() + row.path(field).asDouble())) / 10);
+      }
+      total.withArrayProperty("nodes").add(row.path("node"));
+    }
+    return totals.values();
   }
 
   private static Map<String, CompletableFuture<JsonNode>> queryNodes(AdminClient client) {
@@ -77,12 +101,18 @@ public final class HotKeysCommand implements Runnable {
   }
 
   private static void printKeys(PrintWriter out, JsonNode reply) {
-    for (JsonNode row : reply.path("hot_keys")) {
+    for (JsonNode row : reply.path("totals")) {
       String key = new String(Base64.getDecoder().decode(row.path("key").asText()), UTF_8);
       ((ObjectNode) row).put("key", key.replaceAll("\\p{Cc}", "?"));
     }
-    Table.printRows(
-        out, reply.path("hot_keys"), "node", "writes_per_second", "reads_per_second", "key");
+    if (reply.path("totals").isEmpty()) {
+      out.println("No key gets 1% of a node's reads or writes.");
+    } else {
+      Table.printRows(
+          out, reply.path("totals"), "writes_per_second", "reads_per_second", "nodes", "key");
+      out.println(
+          "The rates are estimates, summed over the nodes. A direct request counts on each replica.");
+    }
     if (!reply.path("silent_nodes").isEmpty()) {
       out.println("No answer from " + Table.formatCell(reply.path("silent_nodes")));
     }

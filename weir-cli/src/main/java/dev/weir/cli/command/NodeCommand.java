@@ -17,49 +17,61 @@ public final class NodeCommand {
 
   @Command(name = "add", description = "Join started nodes, and move their share to them.")
   void addNodes(
-      @Parameters(paramLabel = "NAME", arity = "1..*", description = "Started with --seeds.")
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "1..*",
+              split = ",",
+              description = "Started with --seeds.")
           List<String> names,
-      @Mixin ChangeOptions change,
-      @Mixin HostOptions host) {
-    change.requestChange(host, getPath(String.join(",", names), "add"), Map.of());
+      @Mixin MembershipOptions options) {
+    options.requestChange(getPath(names, "add"), Map.of(), row -> false);
   }
 
-  @Command(name = "remove", description = "Move a node's data away, then ban its name.")
-  void removeNode(
-      @Parameters(paramLabel = "NAME", description = "The member to remove.") String name,
-      @Option(
-              names = "--force",
-              description = "For a destroyed node: copy from the other replicas.")
+  @Command(name = "remove", description = "Move the nodes' data away, then ban their names.")
+  void removeNodes(
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "1..*",
+              split = ",",
+              description = "The members to remove.")
+          List<String> names,
+      @Option(names = "--force", description = "For destroyed nodes: copy from the other replicas.")
           boolean force,
       @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
           boolean acceptDataLoss,
-      @Mixin ChangeOptions change,
-      @Mixin HostOptions host) {
-    change.requestChange(
-        host, getPath(name, "remove"), Map.of("force", force, "accept_data_loss", acceptDataLoss));
+      @Mixin MembershipOptions options) {
+    options.requestChange(
+        getPath(names, "remove"),
+        Map.of("force", force, "accept_data_loss", acceptDataLoss),
+        row -> names.contains(row.path("name").asText()));
   }
 
-  @Command(name = "replace", description = "Move a node's partitions to a started node.")
-  void replaceNode(
-      @Parameters(paramLabel = "NAME", description = "The member to replace.") String name,
+  @Command(name = "replace", description = "Move the nodes' partitions to started nodes.")
+  void replaceNodes(
+      @Parameters(
+              paramLabel = "NAME",
+              arity = "1..*",
+              split = ",",
+              description = "The members to replace.")
+          List<String> names,
       @Option(
               names = "--with",
+              split = ",",
               paramLabel = "NEW_NAME",
-              description = "Default: the process named NAME that runs at another address.")
-          @Nullable String replacement,
+              description =
+                  "One for each NAME. Default: the process named NAME that runs at another address.")
+          @Nullable List<String> replacements,
       @Option(names = "--accept-data-loss", description = ACCEPT_DATA_LOSS_HELP)
           boolean acceptDataLoss,
-      @Mixin ChangeOptions change,
-      @Mixin HostOptions host) {
-    change.requestChange(
-        host,
-        getPath(name, "replace"),
-        replacement == null
-            ? Map.of("accept_data_loss", acceptDataLoss)
-            : Map.of("accept_data_loss", acceptDataLoss, "with", replacement));
+      @Mixin MembershipOptions options) {
+    List<String> newNames = replacements == null ? names : replacements;
+    options.requestChange(
+        getPath(names, "replace"),
+        Map.of("accept_data_loss", acceptDataLoss, "with", String.join(",", newNames)),
+        row -> !newNames.equals(names) && names.contains(row.path("name").asText()));
   }
 
-  private static String getPath(String name, String action) {
-    return "/v1/nodes/" + AdminClient.encodeComponent(name) + "/" + action;
+  private static String getPath(List<String> names, String action) {
+    return "/v1/nodes/" + AdminClient.encodeComponent(String.join(",", names)) + "/" + action;
   }
 }

@@ -36,7 +36,7 @@ public final class StatusCommands {
     @Option(
         names = "--wait",
         description =
-            "Wait until no check fails, so that the next node can be restarted. Exit with 1 after"
+            "Wait until no check fails and no rebalance runs. Exit with 1 after"
                 + " --timeout (default: 600).")
     boolean waitsUntilHealthy;
 
@@ -72,14 +72,15 @@ public final class StatusCommands {
     }
 
     /**
-     * A valid certificate, or an absent node without copies, makes no restart unsafe. The health
-     * checks tolerate a replication lag, but one above {@code elapsedMs} may hide a write from
-     * before the command.
+     * A valid certificate, uneven zones or an absent node without copies make no restart unsafe.
+     * The health checks tolerate a replication lag, but one above {@code elapsedMs} may hide a
+     * write from before the command.
      */
     static Set<String> listBlockingCodes(JsonNode status, long elapsedMs) {
       Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
       codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
       codes.remove(HealthCode.NODE_ABSENT.name());
+      codes.remove(HealthCode.ZONE_REDUNDANCY_LOST.name());
       if (codes.isEmpty()
           && Stream.of("sync_lag_ms", "hint_age_ms")
               .flatMap(field -> status.findValues(field).stream())
@@ -119,6 +120,9 @@ public final class StatusCommands {
           long elapsedMs = getElapsedMs(startNanos);
           JsonNode status = client.get("/v1/status");
           Set<String> codes = listBlockingCodes(status, elapsedMs);
+          if (status.path("rebalancing").asBoolean()) {
+            codes.add("a rebalance is unfinished");
+          }
           if ((codes.isEmpty() && !isFinishingUpgrade(status))
               || System.nanoTime() - deadlineNanos >= 0) {
             printWithLagCheck(status, elapsedMs);

@@ -33,6 +33,18 @@ final class TaskTable {
     out.println();
   }
 
+  /** Describes one task in a line. */
+  static String describeProgress(JsonNode task) {
+    JsonNode row = createRow(task);
+    String timeLeft = row.path("time_left").asText();
+    return "%d %s done, %d left%s"
+        .formatted(
+            row.path("done").asLong(),
+            task.path("unit").asText(),
+            row.path("left").asLong(),
+            timeLeft.isEmpty() ? "" : ", about " + timeLeft);
+  }
+
   private static JsonNode createRow(JsonNode task) {
     JsonNode progress = task.path("progress");
     JsonNode seconds = progress.path("remaining_seconds");

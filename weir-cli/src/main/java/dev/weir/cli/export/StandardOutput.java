@@ -41,6 +41,17 @@ public final class StandardOutput {
             .equals(Files.getAttribute(NULL_DEVICE_PATH, "unix:rdev"));
   }
 
+  /**
+   * Returns whether a write has failed because the reader of a pipe has left, as {@code head} does.
+   */
+  public static boolean isBrokenPipe() {
+    try {
+      return System.out.checkError() && readFileType() == PIPE_TYPE;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Refuses a terminal, whose writer cannot measure the bytes that its reader has not taken. */
   public static CursorFile.Output detectOutput() throws IOException {
     if (isTerminal()) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     copies; null if the reports prove no such time
  * @param unjoinedNodes started nodes that are not members
  * @param dataLosses one per partition, until an operator acknowledges them
+ * @param rebalancing false only if the metadata leader has no replica left to move, and no removed
+ *     node is listed
  * @param upgrade null unless an upgrade is unfinished
  */
 public record ClusterStatus(
@@ -32,6 +34,7 @@ public record ClusterStatus(
     List<String> unjoinedNodes,
     List<DataLoss> dataLosses,
     int transferCount,
+    boolean rebalancing,
     List<TaskStatus> tasks,
     List<AbsenceStatus> absences,
     List<AutomaticAction> automaticActions,

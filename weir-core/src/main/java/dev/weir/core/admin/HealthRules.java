@@ -17,6 +17,7 @@ import dev.weir.core.ring.HostMap;
 import dev.weir.core.ring.Member;
 import dev.weir.core.ring.MemberState;
 import dev.weir.core.ring.Placement;
+import dev.weir.core.ring.ZoneRedundancy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -95,6 +96,7 @@ final class HealthRules {
         unjoinedNodes,
         List.of(),
         0,
+        /* rebalancing= */ false,
         List.of(),
         List.of(),
         List.of(),
@@ -121,6 +123,7 @@ final class HealthRules {
     checkPartitions();
     checkTransfers(transfers);
     checkWatermarks();
+    checkZones();
     rows.forEach(this::checkHandoff);
     reports.values().forEach(report -> checks.addAll(CredentialChecks.listFailedChecks(report)));
     checks.addAll(RequestChecks.listFailedChecks(reports.values()));
@@ -162,6 +165,9 @@ final class HealthRules {
         unjoinedNodes,
         dataLoss.losses(),
         transfers.size(),
+        quorum.pendingMoveCount() != 0
+            || !transfers.isEmpty()
+            || view.getMembers().stream().anyMatch(it -> it.state().isRemoved()),
         TaskStatus.listTasks(reports.values(), quorum),
         AbsenceStatus.listAbsences(view, stampMs),
         view.getControl().absence().actions(),
@@ -227,11 +233,20 @@ final class HealthRules {
   }
 
   private String describeForcedRemoval(NodeId node, String condition) {
+    long otherCount =
+        view.getMemberList().getMembers(MemberState.ACTIVE).stream()
+            .filter(it -> !it.id().equals(node))
+            .count();
+    String command =
+        (otherCount < Placement.REPLICA_COUNT
+                ? "start a new node and run `weir node replace %s --with NEW_NAME"
+                : "`weir node remove %s --force")
+            .formatted(node);
     return view.getControl().absence().findAbsence(node).filter(Absence::unconfirmed).isPresent()
-        ? ("because it may hold the last copy of a write; only if its disk is destroyed,"
-                + " `weir node remove %s --force --accept-data-loss`")
-            .formatted(node)
-        : "or if %s, `weir node remove %s --force`".formatted(condition, node);
+        ? "because it may hold the last copy of a write; only if its disk is destroyed, "
+            + command
+            + " --accept-data-loss`"
+        : "or if " + condition + ", " + command + "`";
   }
 
   /** A missing report may be a relay's fault, so the peers' heartbeats decide if any reported. */
@@ -451,6 +466,22 @@ final class HealthRules {
               + " their writes need fallbacks. Next: start the nodes that are down",
           count,
           view.getPartitionCount());
+    }
+  }
+
+  /** With fewer than three zones, no placement survives the loss of each. */
+  private void checkZones() {
+    Map<String, Integer> nodeCounts = ZoneRedundancy.countNodesByZone(view.getMemberList());
+    long exposedCount =
+        ZoneRedundancy.countExposedPartitions(view.getMemberList(), view.getPlacements());
+    if (nodeCounts.size() >= Placement.REPLICA_COUNT && exposedCount > 0) {
+      addCheck(
+          HealthCode.ZONE_REDUNDANCY_LOST,
+          "%d of %d partitions have two replicas in one zone, and would lose their quorum with it. The"
+              + " zones have these numbers of nodes: %s. Next: let any rebalance finish, and add nodes to the small zones",
+          exposedCount,
+          view.getPartitionCount(),
+          nodeCounts);
     }
   }
 

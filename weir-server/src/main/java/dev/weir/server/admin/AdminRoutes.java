@@ -1,5 +1,6 @@
 package dev.weir.server.admin;
 
+import static dev.weir.server.admin.OperatorRouter.getChangeFlags;
 import static dev.weir.server.admin.OperatorRouter.getNumber;
 import static dev.weir.server.admin.OperatorRouter.requireNumber;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -18,12 +19,13 @@ import dev.weir.storage.io.DiskFaults;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
 
 /** The operator API under {@code /v1}; docs/cli.md describes it. Handlers run on the event loop. */
 public final class AdminRoutes {
   private static final String DRY_RUN = "dry_run";
   private static final String ACCEPT_DATA_LOSS = "accept_data_loss";
+  private static final String ACCEPT_RISK = "accept_risk";
   private static final long DEFAULT_VERIFY_TIMEOUT_MS = 300_000;
   private static final long MAX_VERIFY_TIMEOUT_MS = 86_400_000;
 
@@ -96,32 +98,30 @@ public final class AdminRoutes {
                 call.getFlag(DRY_RUN)));
     router.addAction(
         "/v1/nodes/{name}/add",
-        Set.of("name", DRY_RUN),
-        call -> {
-          List<NodeId> nodes =
-              Stream.of(call.requireParameter("name").split(",", -1)).map(NodeId::new).toList();
-          return operations.addNodes(nodes, call.getFlag(DRY_RUN));
-        });
+        Set.of("name", ACCEPT_RISK, DRY_RUN),
+        call -> operations.addNodes(getNodes(call, "name"), getChangeFlags(call)));
     router.addAction(
         "/v1/nodes/{name}/remove",
-        Set.of("name", "force", ACCEPT_DATA_LOSS, DRY_RUN),
-        call ->
-            operations.removeNode(
-                getNode(call),
-                call.getFlag("force"),
-                call.getFlag(ACCEPT_DATA_LOSS),
-                call.getFlag(DRY_RUN)));
+        Set.of("name", "force", ACCEPT_DATA_LOSS, ACCEPT_RISK, DRY_RUN),
+        call -> operations.removeNodes(getNodes(call, "name"), getChangeFlags(call)));
     router.addAction(
         "/v1/nodes/{name}/replace",
-        Set.of("name", "with", ACCEPT_DATA_LOSS, DRY_RUN),
-        call -> {
-          String replacement = call.getParameter("with");
-          return operations.replaceNode(
-              getNode(call),
-              replacement == null ? null : new NodeId(replacement),
-              call.getFlag(ACCEPT_DATA_LOSS),
-              call.getFlag(DRY_RUN));
-        });
+        Set.of("name", "with", ACCEPT_DATA_LOSS, ACCEPT_RISK, DRY_RUN),
+        this::replaceNodes);
+  }
+
+  private CompletableFuture<?> replaceNodes(HttpCall call) {
+    List<NodeId> nodes = getNodes(call, "name");
+    List<NodeId> replacements = call.getParameter("with") == null ? nodes : getNodes(call, "with");
+    if (!replacements.equals(nodes)) {
+      return operations.replaceNodes(nodes, replacements, getChangeFlags(call));
+    }
+    if (nodes.size() > 1) {
+      throw HttpError.createBadRequest(
+          "several nodes need their replacements in --with; record a new address for one node at a time");
+    }
+    return operations.replaceNode(
+        nodes.get(0), null, call.getFlag(ACCEPT_DATA_LOSS), call.getFlag(DRY_RUN));
   }
 
   private void addTransferRoutes() {
@@ -147,8 +147,8 @@ public final class AdminRoutes {
     return view;
   }
 
-  private static NodeId getNode(HttpCall call) {
-    return new NodeId(call.requireParameter("name"));
+  private static List<NodeId> getNodes(HttpCall call, String parameterName) {
+    return OperatorRouter.requireList(call, parameterName).stream().map(NodeId::new).toList();
   }
 
   private static long getTransferId(HttpCall call) {

@@ -1,7 +1,11 @@
 package dev.weir.server.admin;
 
+import static dev.weir.server.admin.OperatorRouter.getChangeFlags;
+import static dev.weir.server.admin.OperatorRouter.requireList;
+
 import dev.weir.core.Node;
 import dev.weir.core.admin.StopCheck;
+import dev.weir.core.cluster.membership.ClusterOperations;
 import dev.weir.core.cluster.membership.Hosts;
 import dev.weir.core.net.NodeDescriptor;
 import dev.weir.core.ring.ClusterView;
@@ -21,20 +25,21 @@ record HostRoutes(Node node, Supplier<ClusterView> viewSource) {
         PATH + "/nodes", Set.of("id"), call -> describeHost(call.requireParameter("id")));
     router.addStatusQuery(
         PATH + "/can-stop", Set.of("id"), call -> checkStop(call.requireParameter("id")));
+    ClusterOperations operations = node.getOperations();
     router.addAction(
         PATH + "/add",
-        Set.of("id", "dry_run"),
-        call -> node.getOperations().addHost(call.requireParameter("id"), call.getFlag("dry_run")));
+        Set.of("id", "accept_risk", "dry_run"),
+        call -> operations.addHosts(requireList(call, "id"), getChangeFlags(call)));
     router.addAction(
         PATH + "/remove",
-        Set.of("id", "force", "accept_data_loss", "dry_run"),
+        Set.of("id", "force", "accept_data_loss", "accept_risk", "dry_run"),
+        call -> operations.removeHosts(requireList(call, "id"), getChangeFlags(call)));
+    router.addAction(
+        PATH + "/replace",
+        Set.of("id", "with", "accept_data_loss", "accept_risk", "dry_run"),
         call ->
-            node.getOperations()
-                .removeHost(
-                    call.requireParameter("id"),
-                    call.getFlag("force"),
-                    call.getFlag("accept_data_loss"),
-                    call.getFlag("dry_run")));
+            operations.replaceHosts(
+                requireList(call, "id"), requireList(call, "with"), getChangeFlags(call)));
   }
 
   private CompletableFuture<?> describeHost(String hostId) {

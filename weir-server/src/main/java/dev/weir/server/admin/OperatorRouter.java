@@ -2,6 +2,7 @@ package dev.weir.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.cluster.membership.ChangeFlags;
 import dev.weir.core.cluster.membership.ClusterOperationException;
 import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.runtime.OperationException;
@@ -14,6 +15,7 @@ import dev.weir.server.http.Route;
 import dev.weir.server.http.Router;
 import java.net.URLEncoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -133,6 +135,19 @@ final class OperatorRouter {
           call.caller().recordBulkAccess(AuditEvent.Type.BACKUP, method + " " + path);
           return callRoute(call, parameterNames, route);
         });
+  }
+
+  static ChangeFlags getChangeFlags(HttpCall call) {
+    return new ChangeFlags(
+        call.getFlag("force"),
+        call.getFlag("accept_data_loss"),
+        call.getFlag("accept_risk"),
+        call.getFlag("dry_run"));
+  }
+
+  /** Returns the comma-separated values of a required parameter. */
+  static List<String> requireList(HttpCall call, String name) {
+    return List.of(call.requireParameter(name).split(",", -1));
   }
 
   static long getNumber(HttpCall call, String name, long defaultValue, long min, long max) {

@@ -23,6 +23,9 @@ public final class HotKeys {
   /** A sample stands for about this fraction of the window's earlier requests. */
   private static final int GAP_DIVISOR = 512;
 
+  /** Of the reads or of the writes. A single sample stands for up to 0.4% of them. */
+  private static final double MIN_SHARE = 0.01;
+
   /** The requests for one key that arrive at this node. */
   public record HotKey(byte[] key, double writesPerSecond, double readsPerSecond) {}
 
@@ -56,13 +59,12 @@ public final class HotKeys {
     reads.startWindow();
   }
 
-  /** Returns the most requested keys first. */
+  /** Returns the most requested keys first, and none whose rate would be mostly sampling noise. */
   public List<HotKey> listKeys() {
     double seconds = Math.max(1, (clockNanos.getAsLong() - previousStartNanos) / 1e9);
     Map<Key, Long> totals = new HashMap<>();
-    for (var counts : List.of(writes.previous, writes.current, reads.previous, reads.current)) {
-      counts.forEach((key, count) -> totals.merge(key, count, Long::sum));
-    }
+    writes.addHotKeys(totals);
+    reads.addHotKeys(totals);
     return totals.entrySet().stream()
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(LISTED_KEY_COUNT)
@@ -77,6 +79,7 @@ public final class HotKeys {
   private final class Sampler {
     private Map<Key, Long> previous = new HashMap<>();
     private Map<Key, Long> current = new HashMap<>();
+    private long previousRequestCount;
     private long requestCount;
     private long gap = 1;
     private long remainingGap = 1;
@@ -97,7 +100,23 @@ public final class HotKeys {
       remainingGap = gap;
     }
 
+    void addHotKeys(Map<Key, Long> totals) {
+      Map<Key, Long> counts = new HashMap<>(previous);
+      current.forEach((key, count) -> counts.merge(key, count, Long::sum));
+      counts.forEach(
+          (key, count) -> {
+            if (isHot(count)) {
+              totals.merge(key, count, Long::sum);
+            }
+          });
+    }
+
+    private boolean isHot(long count) {
+      return count >= MIN_SHARE * (previousRequestCount + requestCount);
+    }
+
     void startWindow() {
+      previousRequestCount = requestCount;
       previous = current;
       current = new HashMap<>();
       requestCount = 0;
@@ -107,7 +126,7 @@ public final class HotKeys {
 
     double getRate(Key key, double seconds) {
       long count = previous.getOrDefault(key, 0L) + current.getOrDefault(key, 0L);
-      return Math.rint(10.0 * count / seconds) / 10;
+      return isHot(count) ? Math.rint(10.0 * count / seconds) / 10 : 0;
     }
   }
 }

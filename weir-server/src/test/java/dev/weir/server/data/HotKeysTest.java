@@ -41,6 +41,15 @@ class HotKeysTest {
     assertThat(hotKeys.listKeys()).isEmpty();
   }
 
+  @Test
+  void listsNoKeyOfUniformRequests() {
+    for (int index = 0; index < 140_000; index++) {
+      hotKeys.recordRead(createKey("key" + index % 20_000));
+    }
+
+    assertThat(hotKeys.listKeys()).isEmpty();
+  }
+
   private void finishWindow() {
     nowNanos += TimeUnit.MILLISECONDS.toNanos(HotKeys.WINDOW_MS);
     hotKeys.startWindow();

@@ -3,6 +3,7 @@ package dev.weir.sim.random;
 import dev.weir.core.Node;
 import dev.weir.core.admin.ClusterStatus.HealthCheck;
 import dev.weir.core.admin.HealthCode;
+import dev.weir.core.cluster.membership.ChangeFlags;
 import dev.weir.core.cluster.membership.ClusterOperationException;
 import dev.weir.core.cluster.membership.ClusterOperationException.Code;
 import dev.weir.core.cluster.membership.OperationResult;
@@ -57,7 +58,7 @@ final class Operator {
     repeatUntil(
         () -> cluster.getView().getMember(node) != null || cluster.getView().isBanned(node),
         "add node",
-        target -> target.getOperations().addNodes(List.of(node), false));
+        target -> target.getOperations().addNodes(List.of(node), createFlags(false, false)));
   }
 
   void removeNode(NodeId node, boolean force, boolean acceptDataLoss) {
@@ -65,7 +66,8 @@ final class Operator {
         () -> cluster.getView().isBanned(node),
         (force ? "remove node by force" : "remove node")
             + (acceptDataLoss ? " with data loss" : ""),
-        target -> target.getOperations().removeNode(node, force, acceptDataLoss, false));
+        target ->
+            target.getOperations().removeNodes(List.of(node), createFlags(force, acceptDataLoss)));
   }
 
   void replaceNode(NodeId node, NodeId replacement, boolean acceptDataLoss) {
@@ -77,8 +79,18 @@ final class Operator {
         target ->
             cluster.getView().getMember(replacement) == null
                     || !cluster.getView().getMemberList().hasState(node, MemberState.ACTIVE)
-                ? target.getOperations().replaceNode(node, replacement, acceptDataLoss, false)
-                : target.getOperations().removeNode(node, acceptDataLoss, acceptDataLoss, false));
+                ? target
+                    .getOperations()
+                    .replaceNodes(
+                        List.of(node), List.of(replacement), createFlags(false, acceptDataLoss))
+                : target
+                    .getOperations()
+                    .removeNodes(List.of(node), createFlags(acceptDataLoss, acceptDataLoss)));
+  }
+
+  /** The promises also hold with scarce disk space and uneven zones. */
+  private static ChangeFlags createFlags(boolean force, boolean acceptDataLoss) {
+    return new ChangeFlags(force, acceptDataLoss, /* acceptRisk= */ true, /* dryRun= */ false);
   }
 
   /** Gives up the disk of a stopped clone, but only after the data loss check has refused that. */

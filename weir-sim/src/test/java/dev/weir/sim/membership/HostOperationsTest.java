@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.admin.ClusterStatus;
 import dev.weir.core.admin.StopCheck;
+import dev.weir.core.cluster.membership.ChangeFlags;
 import dev.weir.core.cluster.membership.Hosts;
 import dev.weir.core.cluster.membership.OperationResult;
 import dev.weir.core.net.NodeId;
@@ -74,7 +75,10 @@ class HostOperationsTest {
         .hasMessageContaining("fewer than 3 hosts");
     assertThat(nodes).hasSize(2).allMatch(cluster.getView().getMemberList()::isLeaving);
 
-    cluster.callNode(cluster.getHost(0), node -> node.getOperations().addHost(hostId, false));
+    cluster.callNode(
+        cluster.getHost(0),
+        node ->
+            node.getOperations().addHosts(List.of(hostId), ChangeFlags.of(false, false, false)));
     assertThat(nodes).noneMatch(cluster.getView().getMemberList()::isLeaving);
   }
 
@@ -94,7 +98,9 @@ class HostOperationsTest {
     cluster.runFor(Duration.ofMinutes(2));
 
     cluster.callNode(
-        cluster.getHost(0), node -> node.getOperations().removeHost(hostId, true, false, false));
+        cluster.getHost(0),
+        node ->
+            node.getOperations().removeHosts(List.of(hostId), ChangeFlags.of(true, false, false)));
 
     assertThat(nodes).allMatch(cluster.getView()::isBanned);
   }
@@ -105,7 +111,9 @@ class HostOperationsTest {
 
   private OperationResult removeHost(String hostId) {
     return cluster.callNode(
-        cluster.getHost(0), node -> node.getOperations().removeHost(hostId, false, false, false));
+        cluster.getHost(0),
+        node ->
+            node.getOperations().removeHosts(List.of(hostId), ChangeFlags.of(false, false, false)));
   }
 
   private StopCheck checkStop(String hostId) {

@@ -1,6 +1,7 @@
 package dev.weir.core.cluster.membership;
 
 import static dev.weir.core.cluster.membership.ClusterOperationException.Code.INVALID;
+import static dev.weir.core.cluster.membership.ClusterOperationException.Code.NOT_JOINED;
 
 import dev.weir.core.cluster.absence.MemberPoll;
 import dev.weir.core.cluster.transfer.TransferLog;
@@ -14,6 +15,7 @@ import dev.weir.core.ring.Absence;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.HangFault;
 import dev.weir.core.ring.InSyncChange;
+import dev.weir.core.ring.Member;
 import dev.weir.core.ring.TransferState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.Setting;
@@ -30,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,22 +93,30 @@ public final class ClusterOperations implements TransferLog {
     return initializer.initCluster(expectedNodeCount, partitionCount, dryRun);
   }
 
-  /** Joins running nodes, and completes once their first transfers are in the view. */
   public CompletableFuture<OperationResult> addNodes(List<NodeId> nodes, boolean dryRun) {
-    return resolveNodes(nodes, context.loop().getNanos())
-        .thenCompose(
-            descriptors -> client.sendCommand(new MetadataCommand.AddNodes(descriptors, dryRun)));
+    return addNodes(nodes, ChangeFlags.of(false, false, dryRun));
   }
 
-  /** Joins the running nodes of a host in one update. */
-  public CompletableFuture<OperationResult> addHost(String hostId, boolean dryRun) {
-    return resolveHost(hostId, -1, MAX_EMPTY_HOST_ROUND_COUNT)
-        .thenCompose(nodes -> client.sendCommand(new MetadataCommand.AddNodes(nodes, dryRun)));
+  /** Joins running nodes, and completes once their first transfers are in the view. */
+  public CompletableFuture<OperationResult> addNodes(List<NodeId> nodes, ChangeFlags flags) {
+    return resolveNodes(nodes, context.loop().getNanos())
+        .thenCompose(
+            descriptors -> client.sendCommand(new MetadataCommand.AddNodes(descriptors, flags)));
+  }
+
+  /** Joins the running nodes of the hosts in one update. */
+  public CompletableFuture<OperationResult> addHosts(List<String> hostIds, ChangeFlags flags) {
+    return resolveHosts(hostIds)
+        .thenCompose(nodes -> client.sendCommand(new MetadataCommand.AddNodes(nodes, flags)));
+  }
+
+  private CompletableFuture<List<NodeDescriptor>> resolveHosts(List<String> hostIds) {
+    return resolveHosts(hostIds, -1, MAX_EMPTY_HOST_ROUND_COUNT);
   }
 
   /** The nodes of a host start together, so their list is taken once it has stopped growing. */
-  private CompletableFuture<List<NodeDescriptor>> resolveHost(
-      String hostId, int previousCount, int remainingRoundCount) {
+  private CompletableFuture<List<NodeDescriptor>> resolveHosts(
+      List<String> hostIds, int previousCount, int remainingRoundCount) {
     return collectDiscoveredNodes(membership.listVoters())
         .thenCompose(
             known -> {
@@ -114,31 +125,113 @@ public final class ClusterOperations implements TransferLog {
                 view.getMembers().forEach(member -> known.put(member.id(), member.descriptor()));
                 known.keySet().removeIf(view::isBanned);
               }
-              List<NodeDescriptor> nodes = Hosts.selectNodes(known.values(), hostId);
-              if (nodes.size() > previousCount || (nodes.isEmpty() && remainingRoundCount > 0)) {
+              List<NodeDescriptor> nodes =
+                  hostIds.stream()
+                      .distinct()
+                      .flatMap(id -> Hosts.selectNodes(known.values(), id).stream())
+                      .toList();
+              List<String> emptyHostIds =
+                  hostIds.stream()
+                      .filter(id -> Hosts.selectNodes(known.values(), id).isEmpty())
+                      .toList();
+              if (nodes.size() > previousCount
+                  || (!emptyHostIds.isEmpty() && remainingRoundCount > 0)) {
                 return context
                     .loop()
                     .delayMillis(HOST_DISCOVERY_INTERVAL_MS)
                     .thenCompose(
-                        unused -> resolveHost(hostId, nodes.size(), remainingRoundCount - 1));
+                        unused -> resolveHosts(hostIds, nodes.size(), remainingRoundCount - 1));
               }
-              if (nodes.isEmpty()) {
+              if (!emptyHostIds.isEmpty()) {
                 throw new ClusterOperationException(
                     INVALID,
                     "no node that can join runs on host '"
-                        + hostId
+                        + emptyHostIds.get(0)
                         + "'; start `weir host run` there with --seeds and empty directories");
               }
               return CompletableFuture.completedFuture(nodes);
             });
   }
 
-  /** As {@link #removeNode}, for all nodes of a host in one update. */
-  public CompletableFuture<OperationResult> removeHost(
-      String hostId, boolean force, boolean acceptDataLoss, boolean dryRun) {
+  /** As {@link #removeNodes}, for all nodes of the hosts. */
+  public CompletableFuture<OperationResult> removeHosts(List<String> hostIds, ChangeFlags flags) {
+    return listRespondingNodes(listKnownMembers(hostIds), flags)
+        .thenCompose(
+            responding ->
+                client.sendCommand(new MetadataCommand.RemoveHosts(hostIds, responding, flags)));
+  }
 
-    return client.sendCommand(
-        new MetadataCommand.RemoveHost(hostId, force, acceptDataLoss, dryRun));
+  /** This node's view may be outdated, so the leader decides which hosts exist. */
+  private List<NodeId> listKnownMembers(List<String> hostIds) {
+    ClusterView view = membership.getView();
+    return view == null
+        ? List.of()
+        : view.getMembers().stream()
+            .filter(it -> hostIds.contains(view.getHostId(it)))
+            .map(Member::id)
+            .toList();
+  }
+
+  /** Starts the removal of all {@code nodes} in one update. */
+  public CompletableFuture<OperationResult> removeNodes(List<NodeId> nodes, ChangeFlags flags) {
+    return listRespondingNodes(nodes, flags)
+        .thenCompose(
+            responding ->
+                client.sendCommand(new MetadataCommand.RemoveNodes(nodes, responding, flags)));
+  }
+
+  private CompletableFuture<List<NodeId>> listRespondingNodes(
+      List<NodeId> nodes, ChangeFlags flags) {
+    ClusterView view = membership.getView();
+    return flags.force() || view == null
+        ? CompletableFuture.completedFuture(List.of())
+        : monitor.listRespondingNodes(
+            nodes.stream().filter(it -> view.getMember(it) != null && !view.isBanned(it)).toList());
+  }
+
+  /** Moves the partitions of {@code nodes} to as many unjoined nodes, in one update. */
+  public CompletableFuture<OperationResult> replaceNodes(
+      List<NodeId> nodes, List<NodeId> replacements, ChangeFlags flags) {
+    long distinctCount = Stream.concat(nodes.stream(), replacements.stream()).distinct().count();
+    if (nodes.size() != replacements.size() || distinctCount != 2L * nodes.size()) {
+      return ClusterOperationException.createFailedFuture(
+          INVALID,
+          "each of %s needs one replacement, and all names must differ, but got %s"
+              .formatted(nodes, replacements));
+    }
+    return resolveNodes(replacements, context.loop().getNanos())
+        .thenCompose(found -> sendReplacement(nodes, found, flags));
+  }
+
+  /** As {@link #replaceNodes}, for all nodes of the hosts. Their numbers of nodes may differ. */
+  public CompletableFuture<OperationResult> replaceHosts(
+      List<String> hostIds, List<String> newHostIds, ChangeFlags flags) {
+    long distinctCount = Stream.concat(hostIds.stream(), newHostIds.stream()).distinct().count();
+    if (hostIds.size() != newHostIds.size() || distinctCount != 2L * hostIds.size()) {
+      return ClusterOperationException.createFailedFuture(
+          INVALID,
+          "each of %s needs one replacement, and all ids must differ, but got %s"
+              .formatted(hostIds, newHostIds));
+    }
+    return resolveHosts(newHostIds)
+        .thenCompose(
+            found -> {
+              ClusterView view = membership.getView();
+              if (view == null) {
+                throw new ClusterOperationException(
+                    NOT_JOINED, "node " + context.selfId() + " is no member; use another --host");
+              }
+              return sendReplacement(Hosts.requireMemberIds(view, hostIds), found, flags);
+            });
+  }
+
+  private CompletableFuture<OperationResult> sendReplacement(
+      List<NodeId> nodes, List<NodeDescriptor> replacements, ChangeFlags flags) {
+    return listRespondingNodes(nodes, flags)
+        .thenCompose(
+            responding ->
+                client.sendCommand(
+                    new MetadataCommand.ReplaceNodes(nodes, replacements, responding, flags)));
   }
 
   /** Starts a removal, which is finished when the view no longer lists {@code node}. */
@@ -149,7 +242,7 @@ public final class ClusterOperations implements TransferLog {
   /** With {@code acceptDataLoss}, a forced removal skips the {@link DataLossCheck}. */
   public CompletableFuture<OperationResult> removeNode(
       NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun) {
-    return client.sendCommand(new MetadataCommand.RemoveNode(node, force, acceptDataLoss, dryRun));
+    return removeNodes(List.of(node), ChangeFlags.of(force, acceptDataLoss, dryRun));
   }
 
   /**
@@ -168,8 +261,8 @@ public final class ClusterOperations implements TransferLog {
     Function<NodeDescriptor, MetadataCommand.ReplaceNode> createCommand =
         successor -> new MetadataCommand.ReplaceNode(node, successor, acceptDataLoss, dryRun);
     if (replacement != null && !replacement.equals(node)) {
-      return resolveNodes(List.of(replacement), context.loop().getNanos())
-          .thenCompose(found -> client.sendCommand(createCommand.apply(found.get(0))));
+      return replaceNodes(
+          List.of(node), List.of(replacement), ChangeFlags.of(false, acceptDataLoss, dryRun));
     }
     return collectDiscoveredNodes(membership.listVoters())
         .thenCompose(

@@ -125,10 +125,12 @@ final class CommandServer {
     var transfers = new TransferCommands(current, monitor);
     if (command instanceof MetadataCommand.AddNodes add) {
       return membership.addNodes(add);
-    } else if (command instanceof MetadataCommand.RemoveNode remove) {
-      return membership.removeNode(remove);
-    } else if (command instanceof MetadataCommand.RemoveHost remove) {
-      return membership.removeHost(remove);
+    } else if (command instanceof MetadataCommand.RemoveNodes remove) {
+      return membership.removeNodes(remove);
+    } else if (command instanceof MetadataCommand.RemoveHosts remove) {
+      return membership.removeHosts(remove);
+    } else if (command instanceof MetadataCommand.ReplaceNodes replace) {
+      return membership.replaceNodes(replace);
     } else if (command instanceof MetadataCommand.ReplaceNode replace) {
       return membership.replaceNode(replace);
     } else if (command instanceof MetadataCommand.UpdateNode update) {

@@ -33,6 +33,10 @@ public final class Hosts {
     return requireMembers(view, hostId).stream().map(NodeDescriptor::id).toList();
   }
 
+  static List<NodeId> requireMemberIds(ClusterView view, List<String> hostIds) {
+    return hostIds.stream().distinct().flatMap(id -> requireMemberIds(view, id).stream()).toList();
+  }
+
   /** Returns those of {@code nodes} that would be on the host if all were members. */
   static List<NodeDescriptor> selectNodes(Collection<NodeDescriptor> nodes, String hostId) {
     var hosts = new HostMap(nodes);

@@ -62,146 +62,182 @@ final class MembershipCommands {
         memberList = memberList.withMember(new Member(node, MemberState.ACTIVE));
       }
     }
-    return changeMemberList(view, memberList, "add " + formatNames(added), command.dryRun());
+    return changeMemberList(view, memberList, "add " + formatNames(added), command.flags());
   }
 
-  CompletableFuture<OperationResult> removeNode(MetadataCommand.RemoveNode command) {
+  CompletableFuture<OperationResult> removeNodes(MetadataCommand.RemoveNodes command) {
     ClusterView view = leader.getView();
-    NodeId node = command.node();
-    if (view.isBanned(node) || (!command.force() && view.getMemberList().isLeaving(node))) {
+    List<NodeId> nodes = listStayingNodes(view, command.nodes(), command.flags());
+    if (nodes.isEmpty()) {
+      boolean areBanned = command.nodes().stream().allMatch(view::isBanned);
       return confirmUnchanged(
-          "node " + node + (view.isBanned(node) ? " is removed" : " is leaving") + " already");
+          "node "
+              + formatIds(command.nodes())
+              + (areBanned ? " is removed" : " is leaving")
+              + " already");
     }
-    return removeNodes(
-        List.of(node), node.name(), command.force(), command.acceptDataLoss(), command.dryRun());
+    return startRemoval(nodes, formatIds(nodes), command.respondingNodes(), command.flags());
   }
 
-  /** All nodes leave in one update, so that none hands its data to another of the host. */
-  CompletableFuture<OperationResult> removeHost(MetadataCommand.RemoveHost command) {
+  CompletableFuture<OperationResult> removeHosts(MetadataCommand.RemoveHosts command) {
     ClusterView view = leader.getView();
-    String subject = "host " + command.hostId();
+    String subject = "host " + String.join(", ", command.hostIds());
     List<NodeId> nodes =
-        Hosts.requireMemberIds(view, command.hostId()).stream()
-            .filter(node -> !view.isBanned(node))
-            .filter(node -> command.force() || !view.getMemberList().isLeaving(node))
-            .toList();
+        listStayingNodes(view, Hosts.requireMemberIds(view, command.hostIds()), command.flags());
     if (nodes.isEmpty()) {
       return confirmUnchanged(subject + " is leaving already");
     }
     long remainingHostCount =
         view.getMemberList().getMembers(MemberState.ACTIVE).stream()
             .map(view::getHostId)
-            .filter(hostId -> !hostId.equals(command.hostId()))
+            .filter(hostId -> !command.hostIds().contains(hostId))
             .distinct()
             .count();
     if (remainingHostCount < Placement.REPLICA_COUNT) {
       throw new ClusterOperationException(
-          REFUSED, "without " + subject + " fewer than 3 hosts would remain; add a host first");
+          REFUSED,
+          "without "
+              + subject
+              + " fewer than 3 hosts would remain; add a host first, or use host replace");
     }
-    return removeNodes(nodes, subject, command.force(), command.acceptDataLoss(), command.dryRun());
+    return startRemoval(nodes, subject, command.respondingNodes(), command.flags());
   }
 
-  private CompletableFuture<OperationResult> removeNodes(
-      List<NodeId> nodes, String subject, boolean force, boolean acceptDataLoss, boolean dryRun) {
+  /** Omits the nodes whose removal has started already, unless this one is forced. */
+  private static List<NodeId> listStayingNodes(
+      ClusterView view, List<NodeId> nodes, ChangeFlags flags) {
+    return nodes.stream()
+        .distinct()
+        .filter(
+            node ->
+                !view.isBanned(node) && (flags.force() || !view.getMemberList().isLeaving(node)))
+        .toList();
+  }
+
+  /** All nodes leave in one update, so that none hands its data to another of them. */
+  private CompletableFuture<OperationResult> startRemoval(
+      List<NodeId> nodes, String subject, List<NodeId> respondingNodes, ChangeFlags flags) {
     ClusterView view = leader.getView();
-    MemberList updated = view.getMemberList();
-    for (NodeId node : nodes) {
-      updated = markDeparting(view, updated, node, force);
-    }
-    MemberList memberList = updated;
-    if (force) {
+    MemberList memberList =
+        markDeparting(view, view.getMemberList(), nodes, flags.force() ? nodes : List.of());
+    if (flags.force()) {
       checkSurvivors(memberList, view.getPlacements());
     }
-    return nodes.stream()
-        .map(
-            node ->
-                force
-                    ? checkDataLoss(view, node, acceptDataLoss)
-                        .thenApply(note -> " by force" + note)
-                    : requireReachable(node).thenApply(unused -> ""))
-        .reduce((first, second) -> first.thenCompose(unused -> second))
-        .orElseThrow()
-        .thenCompose(
-            note -> changeMemberList(view, memberList, "remove " + subject + note, dryRun));
+    CompletableFuture<String> check =
+        flags.force()
+            ? checkDataLoss(view, nodes, flags.acceptDataLoss())
+                .thenApply(note -> " by force" + note)
+            : listSilentNodes(nodes, respondingNodes)
+                .thenApply(MembershipCommands::refuseSilentNodes);
+    return check.thenCompose(
+        note -> changeMemberList(view, memberList, "remove " + subject + note, flags));
   }
 
-  private CompletableFuture<Void> requireReachable(NodeId node) {
-    return checkReachable(node)
-        .thenAccept(
-            reachable -> {
-              if (!reachable) {
-                throw new ClusterOperationException(
-                    REFUSED,
-                    "node "
-                        + node
-                        + " does not answer, so it cannot hand over its data; start it, or use --force if it is destroyed");
-              }
-            });
+  private static String refuseSilentNodes(List<NodeId> silentNodes) {
+    if (!silentNodes.isEmpty()) {
+      throw new ClusterOperationException(
+          REFUSED,
+          "node "
+              + formatIds(silentNodes)
+              + " does not answer, so it cannot hand over its data; it may be busy or down. Repeat the command"
+              + " once `weir status` shows it as healthy. Use --force only after you have confirmed that its disk is destroyed");
+    }
+    return "";
   }
 
-  /** The replacement takes the ring position of the node, and so about the same partitions. */
   CompletableFuture<OperationResult> replaceNode(MetadataCommand.ReplaceNode command) {
-    ClusterView view = leader.getView();
     NodeId node = command.node();
-    NodeId replacement = command.replacement().id();
-    if (replacement.equals(node) && view.isBanned(node)) {
+    if (leader.getView().isBanned(node)) {
       return confirmUnchanged(
           "node "
               + node
               + " is removed already; stop its process once `weir status` no longer lists it");
     }
-    checkNotBanned(view, replacement);
-    if (replacement.equals(node)) {
+    return moveNode(
+        command.replacement(),
+        command.acceptDataLoss(),
+        command.dryRun(),
+        editor -> editor.recordReplacement(command.replacement(), command.acceptDataLoss()));
+  }
 
-      return moveNode(
-          command.replacement(),
-          command.acceptDataLoss(),
-          command.dryRun(),
-          editor -> editor.recordReplacement(command.replacement(), command.acceptDataLoss()));
-    }
-    if (view.getMember(replacement) != null) {
-      if (view.isBanned(node) || view.getMemberList().isLeaving(node)) {
+  CompletableFuture<OperationResult> replaceNodes(MetadataCommand.ReplaceNodes command) {
+    ClusterView view = leader.getView();
+    List<NodeId> nodes = command.nodes();
+    List<NodeDescriptor> replacements = command.replacements();
+    replacements.forEach(it -> checkNotBanned(view, it.id()));
+    List<NodeDescriptor> joined =
+        replacements.stream().filter(it -> view.getMember(it.id()) != null).toList();
+    if (!joined.isEmpty()) {
+      if (joined.size() == replacements.size()
+          && nodes.stream()
+              .allMatch(node -> view.isBanned(node) || view.getMemberList().isLeaving(node))) {
         return continueReplacement(view, command);
       }
       throw new ClusterOperationException(
-          INVALID, "node " + replacement + " is a member already; use node remove " + node);
+          INVALID,
+          "node "
+              + formatNames(joined)
+              + " is a member already; use node remove "
+              + formatIds(nodes));
     }
-    getMember(view, node);
-    List<Member> members = new ArrayList<>(view.getMembers());
-    members.add(
-        view.getMemberList().getIndex(node), new Member(command.replacement(), MemberState.ACTIVE));
-    return checkReachable(node)
+    var extended =
+        new MemberList(insertReplacements(view, nodes, replacements), view.getBannedIds());
+    return listSilentNodes(nodes, command.respondingNodes())
         .thenCompose(
-            reachable -> {
-              boolean lost = !reachable || view.isBanned(node);
-              MemberList memberList =
-                  markDeparting(view, new MemberList(members, view.getBannedIds()), node, lost);
-              String action =
-                  "replace %s%s by %s"
-                      .formatted(
-                          node, lost ? " (unreachable, so removed by force)" : "", replacement);
+            silentNodes -> {
+              List<NodeId> lost =
+                  nodes.stream()
+                      .filter(it -> silentNodes.contains(it) || view.isBanned(it))
+                      .toList();
+              MemberList memberList = markDeparting(view, extended, nodes, lost);
               checkSurvivors(memberList, view.getPlacements());
-              return lost && !view.isBanned(node)
-                  ? checkDataLoss(view, node, command.acceptDataLoss())
-                      .thenCompose(
-                          note ->
-                              changeMemberList(view, memberList, action + note, command.dryRun()))
-                  : changeMemberList(view, memberList, action, command.dryRun());
+              String action =
+                  "replace %s by %s"
+                      .formatted(
+                          nodes.stream()
+                              .map(
+                                  it ->
+                                      it
+                                          + (lost.contains(it)
+                                              ? " (unreachable, so removed by force)"
+                                              : ""))
+                              .collect(Collectors.joining(", ")),
+                          formatNames(replacements));
+              List<NodeId> newlyLost = lost.stream().filter(it -> !view.isBanned(it)).toList();
+              return checkDataLoss(view, newlyLost, command.flags().acceptDataLoss())
+                  .thenCompose(
+                      note -> changeMemberList(view, memberList, action + note, command.flags()));
             });
+  }
+
+  /** A replacement takes the ring position of a node, and so about the same partitions. */
+  private static List<Member> insertReplacements(
+      ClusterView view, List<NodeId> nodes, List<NodeDescriptor> replacements) {
+    int pairCount = Math.min(nodes.size(), replacements.size());
+    List<Member> members =
+        new ArrayList<>(
+            RingOrder.insertNodes(view, replacements.subList(pairCount, replacements.size())));
+    for (int index = 0; index < pairCount; index++) {
+      members.add(
+          members.indexOf(getMember(view, nodes.get(index))),
+          new Member(replacements.get(index), MemberState.ACTIVE));
+    }
+    return members;
   }
 
   /** A leaving node that no longer answers can never report that it has handed over its data. */
   private CompletableFuture<OperationResult> continueReplacement(
-      ClusterView view, MetadataCommand.ReplaceNode command) {
-    NodeId node = command.node();
-    String message = "node " + node + " is replaced already";
-    if (view.isBanned(node)) {
-      return confirmUnchanged(message);
-    }
-    var removal =
-        new MetadataCommand.RemoveNode(node, true, command.acceptDataLoss(), command.dryRun());
-    return checkReachable(node)
-        .thenCompose(reachable -> reachable ? confirmUnchanged(message) : removeNode(removal));
+      ClusterView view, MetadataCommand.ReplaceNodes command) {
+    List<NodeId> leaving = command.nodes().stream().filter(node -> !view.isBanned(node)).toList();
+    return listSilentNodes(leaving, command.respondingNodes())
+        .thenCompose(
+            silentNodes ->
+                silentNodes.isEmpty()
+                    ? confirmUnchanged(
+                        "node " + formatIds(command.nodes()) + " is replaced already")
+                    : removeNodes(
+                        new MetadataCommand.RemoveNodes(
+                            silentNodes, List.of(), command.flags().withForce())));
   }
 
   CompletableFuture<OperationResult> updateNode(MetadataCommand.UpdateNode command) {
@@ -224,11 +260,13 @@ final class MembershipCommands {
             : lossCheck.listMoveRisks(view, node);
     return risks
         .thenAccept(found -> refuseRisks(node.id(), found))
+        .thenCompose(unused -> PlacementGoal.solve(loop, memberList, view))
         .thenCompose(
-            unused ->
-                changeMemberList(
+            goal ->
+                submitGoal(
                     view,
                     memberList,
+                    goal,
                     "move node " + node.id() + " to " + address,
                     dryRun,
                     extraEdit));
@@ -236,17 +274,16 @@ final class MembershipCommands {
 
   /** Every command that bans a member by force passes here. Returns a note for its message. */
   private CompletableFuture<String> checkDataLoss(
-      ClusterView view, NodeId node, boolean acceptDataLoss) {
-    if (acceptDataLoss) {
+      ClusterView view, List<NodeId> nodes, boolean acceptDataLoss) {
+    if (acceptDataLoss && !nodes.isEmpty()) {
       return CompletableFuture.completedFuture(", accepting data loss");
     }
-    return lossCheck
-        .listRisks(view, node)
-        .thenApply(
-            risks -> {
-              refuseRisks(node, risks);
-              return "";
-            });
+    return nodes.stream()
+        .map(node -> lossCheck.listRisks(view, node).thenAccept(risks -> refuseRisks(node, risks)))
+        .reduce(
+            CompletableFuture.completedFuture(null),
+            (first, second) -> first.thenCompose(unused -> second))
+        .thenApply(unused -> "");
   }
 
   static void refuseRisks(NodeId node, List<String> risks) {
@@ -261,17 +298,19 @@ final class MembershipCommands {
     }
   }
 
+  /** {@code lostNodes} are those of {@code nodes} that are banned at once. */
   private static MemberList markDeparting(
-      ClusterView view, MemberList memberList, NodeId node, boolean lost) {
-    MemberList updated =
-        memberList.withMember(
-            new Member(
-                getMember(view, node).descriptor(), lost ? MemberState.LOST : MemberState.LEAVING));
+      ClusterView view, MemberList memberList, List<NodeId> nodes, List<NodeId> lostNodes) {
+    MemberList updated = memberList;
+    for (NodeId node : nodes) {
+      MemberState state = lostNodes.contains(node) ? MemberState.LOST : MemberState.LEAVING;
+      updated = updated.withMember(new Member(getMember(view, node).descriptor(), state));
+    }
     if (updated.getMembers(MemberState.ACTIVE).size() < Placement.REPLICA_COUNT) {
       throw new ClusterOperationException(
           REFUSED,
           "without node "
-              + node
+              + formatIds(nodes)
               + " fewer than 3 nodes would remain; add a node first, or use node replace");
     }
     return updated;
@@ -314,44 +353,85 @@ final class MembershipCommands {
   }
 
   private static String formatNames(List<NodeDescriptor> nodes) {
-    return nodes.stream().map(node -> node.id().name()).collect(Collectors.joining(", "));
+    return formatIds(nodes.stream().map(NodeDescriptor::id).toList());
   }
 
-  private CompletableFuture<Boolean> checkReachable(NodeId node) {
-    return monitor.collectReports(List.of(node)).thenApply(reports -> !reports.isEmpty());
+  private static String formatIds(List<NodeId> nodes) {
+    return nodes.stream().map(NodeId::name).collect(Collectors.joining(", "));
+  }
+
+  /** Returns the nodes that have answered neither the command's sender nor this node. */
+  private CompletableFuture<List<NodeId>> listSilentNodes(
+      List<NodeId> nodes, List<NodeId> respondingNodes) {
+    List<NodeId> unconfirmed =
+        nodes.stream().filter(node -> !respondingNodes.contains(node)).toList();
+    return monitor
+        .collectReports(unconfirmed)
+        .thenApply(
+            reports -> unconfirmed.stream().filter(node -> !reports.containsKey(node)).toList());
   }
 
   private CompletableFuture<OperationResult> confirmUnchanged(String message) {
     return leader.submitEdit(editor -> OperationResult.of(false, message));
   }
 
+  /** Every command that adds or removes members passes here. */
   private CompletableFuture<OperationResult> changeMemberList(
-      ClusterView view, MemberList memberList, String action, boolean dryRun) {
-    return changeMemberList(view, memberList, action, dryRun, editor -> {});
-  }
-
-  /** {@code extraEdit} commits together with {@code memberList}. */
-  private CompletableFuture<OperationResult> changeMemberList(
-      ClusterView view,
-      MemberList memberList,
-      String action,
-      boolean dryRun,
-      Consumer<ViewEditor> extraEdit) {
+      ClusterView view, MemberList memberList, String action, ChangeFlags flags) {
     return PlacementGoal.solve(loop, memberList, view)
         .thenCompose(
             goal ->
-                leader.submitEdit(
-                    editor -> {
-                      if (!editor.getMemberList().getMembers().equals(view.getMembers())) {
-                        // Not a refusal, so the sender retries.
-                        throw new OperationException(
-                            "the membership changed while planning to " + action);
-                      }
-                      if (!dryRun) {
-                        extraEdit.accept(editor);
-                      }
-                      return applyMemberList(editor, memberList, goal, action, dryRun);
-                    }));
+                checkRisks(new ChangeRisks(view, memberList, goal), action, flags)
+                    .thenCompose(
+                        warnings ->
+                            submitGoal(view, memberList, goal, action, flags.dryRun(), editor -> {})
+                                .thenApply(result -> result.withWarnings(warnings))));
+  }
+
+  /** Returns the warnings, or fails with the refusal. */
+  private CompletableFuture<List<String>> checkRisks(
+      ChangeRisks check, String action, ChangeFlags flags) {
+    return monitor
+        .collectReports(check.listAffectedNodes())
+        .thenApply(
+            reports -> {
+              List<String> risks = new ArrayList<>(check.listRisks(reports));
+              if (!risks.isEmpty() && !flags.force() && !flags.acceptRisk()) {
+                throw new ClusterOperationException(
+                    REFUSED,
+                    "will not %s: %s. Change the nodes or their disks, or pass --accept-risk"
+                        .formatted(action, String.join("; and ", risks)));
+              }
+              List<NodeId> unchecked = check.listUncheckedNodes(reports);
+              if (!unchecked.isEmpty()) {
+                risks.add(
+                    "the disk space of "
+                        + formatIds(unchecked)
+                        + " is unknown, because no report arrived");
+              }
+              return risks;
+            });
+  }
+
+  /** {@code extraEdit} commits together with {@code memberList}. */
+  private CompletableFuture<OperationResult> submitGoal(
+      ClusterView view,
+      MemberList memberList,
+      PlacementGoal goal,
+      String action,
+      boolean dryRun,
+      Consumer<ViewEditor> extraEdit) {
+    return leader.submitEdit(
+        editor -> {
+          if (!editor.getMemberList().getMembers().equals(view.getMembers())) {
+            // Not a refusal, so the sender retries.
+            throw new OperationException("the membership changed while planning to " + action);
+          }
+          if (!dryRun) {
+            extraEdit.accept(editor);
+          }
+          return applyMemberList(editor, memberList, goal, action, dryRun);
+        });
   }
 
   private OperationResult applyMemberList(

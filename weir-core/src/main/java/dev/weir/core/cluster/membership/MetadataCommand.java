@@ -15,8 +15,9 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(MetadataCommand.AddNodes.class),
-  @JsonSubTypes.Type(MetadataCommand.RemoveNode.class),
-  @JsonSubTypes.Type(MetadataCommand.RemoveHost.class),
+  @JsonSubTypes.Type(MetadataCommand.RemoveNodes.class),
+  @JsonSubTypes.Type(MetadataCommand.RemoveHosts.class),
+  @JsonSubTypes.Type(MetadataCommand.ReplaceNodes.class),
   @JsonSubTypes.Type(MetadataCommand.ReplaceNode.class),
   @JsonSubTypes.Type(MetadataCommand.UpdateNode.class),
   @JsonSubTypes.Type(MetadataCommand.AbortTransfer.class),
@@ -30,14 +31,24 @@ import java.util.List;
   @JsonSubTypes.Type(MetadataCommand.SetHangFault.class)
 })
 sealed interface MetadataCommand {
-  record AddNodes(List<NodeDescriptor> nodes, boolean dryRun) implements MetadataCommand {}
+  record AddNodes(List<NodeDescriptor> nodes, ChangeFlags flags) implements MetadataCommand {}
 
-  record RemoveNode(NodeId node, boolean force, boolean acceptDataLoss, boolean dryRun)
+  /** {@code respondingNodes} have answered the sender, which can wait longer than the leader. */
+  record RemoveNodes(List<NodeId> nodes, List<NodeId> respondingNodes, ChangeFlags flags)
       implements MetadataCommand {}
 
-  record RemoveHost(String hostId, boolean force, boolean acceptDataLoss, boolean dryRun)
+  record RemoveHosts(List<String> hostIds, List<NodeId> respondingNodes, ChangeFlags flags)
       implements MetadataCommand {}
 
+  /** The replacements have other names, and their number may differ. */
+  record ReplaceNodes(
+      List<NodeId> nodes,
+      List<NodeDescriptor> replacements,
+      List<NodeId> respondingNodes,
+      ChangeFlags flags)
+      implements MetadataCommand {}
+
+  /** Gives a member's name to the process {@code replacement}, which has that name. */
   record ReplaceNode(
       NodeId node, NodeDescriptor replacement, boolean acceptDataLoss, boolean dryRun)
       implements MetadataCommand {}

@@ -1,6 +1,7 @@
 package dev.weir.core.cluster.membership;
 
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The outcome of an operator command.
@@ -15,6 +16,14 @@ public record OperationResult(boolean changed, long epoch, String message, List<
 
   static OperationResult of(boolean changed, String message) {
     return new OperationResult(changed, 0, message, List.of());
+  }
+
+  OperationResult withWarnings(List<String> warnings) {
+    return new OperationResult(
+        changed,
+        epoch,
+        message + warnings.stream().map(it -> ". Warning: " + it).collect(Collectors.joining()),
+        moves);
   }
 
   OperationResult withEpoch(long newEpoch) {

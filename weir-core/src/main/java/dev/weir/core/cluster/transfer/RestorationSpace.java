@@ -7,7 +7,7 @@ import dev.weir.core.ring.Transfer;
 /** The space limit of the transfers that restore an absent member's copies. */
 public final class RestorationSpace {
   /** Of a node's used and free bytes together. Cleaning, hints and new writes need the room. */
-  private static final double MAX_USED_SHARE = 0.8;
+  public static final double MAX_USED_SHARE = 0.8;
 
   private RestorationSpace() {}
 

@@ -6,6 +6,7 @@ import dev.weir.core.replication.Repair;
 import dev.weir.core.ring.ClusterView;
 import dev.weir.core.ring.Placement;
 import dev.weir.core.ring.Topology;
+import dev.weir.core.store.StoreStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -105,10 +106,12 @@ public final class TransferExecutor {
 
   private TransferReport buildReport(int partitionIndex) {
     ClusterView durableView = topology.getDurableView();
+    StoreStatus store = context.store().getStatus();
     return new TransferReport(
         durableView == null ? 0 : durableView.getEpoch(),
         !context.store().getPartitionsWithData().isEmpty() || isTrackingLoss.getAsBoolean(),
         partitionIndex >= 0 && repair.getCatchUp().isCaughtUp(partitionIndex),
-        attempts.values().stream().map(TransferAttempt::getProgress).toList());
+        attempts.values().stream().map(TransferAttempt::getProgress).toList(),
+        new TransferReport.DiskUse(store.diskBytes(), store.freeDiskBytes()));
   }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class TransferMonitor {
   private static final long REPORT_TIMEOUT_MS = 700;
+  private static final long BUSY_NODE_TIMEOUT_MS = 5_000;
 
   private static final class Observation {
     Transfer transfer;
@@ -90,6 +91,15 @@ public final class TransferMonitor {
               reports.values().forEach(report -> report.transfers().forEach(this::recordProgress));
               return reports;
             });
+  }
+
+  /** Returns those of {@code nodes} that answer within about 5 s, which a busy node does. */
+  public CompletableFuture<List<NodeId>> listRespondingNodes(Collection<NodeId> nodes) {
+    return context
+        .rpc()
+        .callAll(
+            nodes, TransferReport.GET_REPORT, TransferReport.NO_PARTITION, BUSY_NODE_TIMEOUT_MS)
+        .thenApply(reports -> nodes.stream().filter(reports::containsKey).toList());
   }
 
   private void recordProgress(TransferReport.Progress progress) {

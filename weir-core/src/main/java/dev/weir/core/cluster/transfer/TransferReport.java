@@ -16,7 +16,18 @@ import java.util.List;
  * @param transfers the transfers of which it is the target
  */
 public record TransferReport(
-    long durableEpoch, boolean holdsData, boolean caughtUp, List<Progress> transfers) {
+    long durableEpoch,
+    boolean holdsData,
+    boolean caughtUp,
+    List<Progress> transfers,
+    DiskUse disk) {
+  /** The bytes that the node's files take, and those that it may still use. */
+  public record DiskUse(long usedBytes, long freeBytes) {
+    public long getCapacityBytes() {
+      return usedBytes + freeBytes;
+    }
+  }
+
   /** The target's account of one transfer. */
   public record Progress(long transferId, long copiedKeyCount, long idleMs) {}
 
