@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The stamp clock: it stamps writes, and decides which stamps this node accepts
  * (journal/cluster-clock.md). It advances with monotonic time and adopts higher values from peers.
- * It never falls, and no jump of it is recorded or corrected.
+ * It never falls, and no jump of it is corrected.
  *
  * <p>A reboot or a suspension of the kernel <i>stops</i> the clock. It runs again once it has the
  * value of a running peer, or once two stopped nodes have estimated their downtime from wall time.
@@ -91,6 +91,8 @@ public final class ClusterMonotonicClock {
 
   /** Stamp minus wall time when the clock last ran. */
   private long offsetMs;
+
+  private ClockSkip lastSkip;
 
   private long horizonMs;
   private long horizonFloorMs;
@@ -161,6 +163,7 @@ public final class ClusterMonotonicClock {
       isConfirmed = saved.isConfirmedAt(now);
       continuousSinceMs = startMs;
     }
+    lastSkip = saved.lastSkip();
     legacyExpiry = saved.legacyExpiry();
     pendingLag = saved.pendingLag();
     ages =
@@ -323,7 +326,7 @@ public final class ClusterMonotonicClock {
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
     long wallMs = wallClock.getExpiryCutoffMillis();
-    return new ReadTime(wallMs, getMillis(), /* assumedDowntimeMs= */ 0, legacyExpiry);
+    return new ReadTime(wallMs, getMillis(), /* assumedDowntimeMs= */ 0, lastSkip.stampMs(), legacyExpiry);
   }
 
   /**
@@ -338,14 +341,14 @@ public final class ClusterMonotonicClock {
             ? isStopped && countsDowntime
             : isStopped || hasSteppedForward || !isStarted();
     return new ReadTime(
-        wallMs, stampMs, assumesDowntime ? estimateMillis() - stampMs : 0, legacyExpiry);
+        wallMs, stampMs, assumesDowntime ? estimateMillis() - stampMs : 0, lastSkip.stampMs(), legacyExpiry);
   }
 
   public StampState getState() {
     wallClock.detectStep();
     long estimateMs = isStopped ? (countsDowntime ? estimateMillis() : getMillis()) : 0;
     return new StampState(
-        getMillis(), getMeasuredMillis(), horizonMs, horizonFloorMs, estimateMs, isConfirmed);
+        getMillis(), getMeasuredMillis(), horizonMs, horizonFloorMs, lastSkip.stampMs(), estimateMs, isConfirmed);
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's horizon if so. */
@@ -375,8 +378,10 @@ public final class ClusterMonotonicClock {
       return;
     }
     wallClock.detectStep();
+    followSkips();
     long leadMs = stamp.raiseTo(peerStampMs, nowNanos);
     long measuredLeadMs = measured.raiseTo(peerMeasuredMs, nowNanos);
+    followSkips();
     if (leadMs > TOLERANCE_MS) {
       restartConfirmation();
     }
@@ -388,6 +393,10 @@ public final class ClusterMonotonicClock {
     }
   }
 
+  private void followSkips() {
+    lastSkip = lastSkip.followClock(getMillis(), getSkippedMs());
+  }
+
   private void handleStandstill(long jumpMs) {
     wallClock.suspectSuspension();
     if (pendingLag != null) {
@@ -395,6 +404,7 @@ public final class ClusterMonotonicClock {
       legacyExpiry = legacyExpiry.addLag(pendingLag);
     }
     if (hasSynchronized) {
+      lastSkip = lastSkip.raiseTo(getMillis());
       recordSuspension();
     }
   }
@@ -433,6 +443,7 @@ public final class ClusterMonotonicClock {
     } else {
       startClock(state);
     }
+    lastSkip = lastSkip.raiseTo(state.lastSkipMs());
     raiseHorizon(state.horizonMs());
     raiseWriteHorizon(state.horizonFloorMs());
     raiseHorizonFloor(state.horizonFloorMs());
@@ -448,6 +459,7 @@ public final class ClusterMonotonicClock {
     long nowNanos = loop.getNanos();
     stamp.raiseTo(state.stampMs(), nowNanos);
     measured.raiseTo(state.measuredMs(), nowNanos);
+    lastSkip = new ClockSkip(state.lastSkipMs(), getSkippedMs());
     isStopped = state.isStopped();
     offsetMs = Math.max(state.stampMs(), state.estimateMs()) - wallClock.getMillis();
     restartConfirmation();
@@ -560,6 +572,7 @@ public final class ClusterMonotonicClock {
             horizonMs,
             horizonFloorMs,
             offsetMs,
+            lastSkip,
             isStopped,
             isConfirmed,
             hostTime,

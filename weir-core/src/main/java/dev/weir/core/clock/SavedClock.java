@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * StampState}.
  *
  * @param offsetMs stamp minus wall time when the clock last ran
+ * @param lastSkip as of {@code stampMs}
  * @param hostTime the host's clocks at {@code stampMs}; null if they are unknown
  * @param uptimeId names the directory's uptime in a {@link CopyAges#encodeCopyAge}; 0 if none yet
  * @param pendingLag the writes that an earlier release stamped with this unconfirmed clock
@@ -21,6 +22,7 @@ public record SavedClock(
     long horizonMs,
     long horizonFloorMs,
     long offsetMs,
+    ClockSkip lastSkip,
     boolean isStopped,
     boolean isConfirmed,
     @Nullable HostTime hostTime,
@@ -48,7 +50,7 @@ public record SavedClock(
 
   public static final SavedClock NOT_STARTED =
       new SavedClock(
-          0, 0, 0, 0, 0, false, false, null, AgeSnapshot.EMPTY, 0, 0, LegacyExpiry.NONE, null);
+          0, 0, 0, 0, 0, new ClockSkip(0, 0), false, false, null, AgeSnapshot.EMPTY, 0, 0, LegacyExpiry.NONE, null);
 
   /**
    * Below the 5 s for which a rebooted replica counts for no read. The clock has then passed its
@@ -60,7 +62,7 @@ public record SavedClock(
   private static final long MAX_UNSAVED_MS = 15_000;
 
   boolean isPlausible() {
-    return new StampState(stampMs, measuredMs, horizonMs, horizonFloorMs, 0, false).isPlausible();
+    return new StampState(stampMs, measuredMs, horizonMs, horizonFloorMs, lastSkip.stampMs(), 0, false).isPlausible();
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.weir.core.codec.Codec;
  * @param stampMs 0 if the clock has not started
  * @param measuredMs see {@link ClusterMonotonicClock#getMeasuredMillis}
  * @param horizonFloorMs the least horizon of a write that the node accepts
+ * @param lastSkipMs see {@link ClockSkip#stampMs}
  * @param estimateMs 0 while the clock runs; else its value if the node's downtime counts
  * @param isConfirmed whether no member's clock can be ahead of this one
  */
@@ -19,6 +20,7 @@ public record StampState(
     long measuredMs,
     long horizonMs,
     long horizonFloorMs,
+    long lastSkipMs,
     long estimateMs,
     boolean isConfirmed) {
   public static final StampState NOT_STARTED = createInitial(0, 0);
@@ -31,7 +33,7 @@ public record StampState(
                   .writeLong(state.measuredMs)
                   .writeLong(state.horizonMs)
                   .writeLong(state.horizonFloorMs)
-                  .writeLong(state.estimateMs)
+.writeLong(state.lastSkipMs).writeLong(state.estimateMs)
                   .writeBoolean(state.isConfirmed),
           input ->
               new StampState(
@@ -40,7 +42,7 @@ public record StampState(
                   input.readLong(),
                   input.readLong(),
                   input.readLong(),
-                  input.readBoolean()));
+                  input.readLong(), input.readBoolean()));
 
   /** In the year 2248. */
   static final long MAX_STAMP_MS = (1L << 43) - 2;
@@ -48,7 +50,7 @@ public record StampState(
   /** Returns the state from which a cluster's first clock starts. */
   public static StampState createInitial(long stampMs, long horizonMs) {
     return new StampState(
-        stampMs, /* measuredMs= */ stampMs, horizonMs, horizonMs, /* estimateMs= */ 0, false);
+        stampMs, /* measuredMs= */ stampMs, horizonMs, horizonMs, /* lastSkipMs= */ stampMs, /* estimateMs= */ 0, false);
   }
 
   /** Returns whether the node has not counted the time of its reboot or suspension yet. */
@@ -64,6 +66,7 @@ public record StampState(
     return isPlausible(stampMs, measuredMs)
         && horizonMs <= stampMs
         && horizonFloorMs <= stampMs
+        && lastSkipMs <= stampMs
         && estimateMs >= 0
         && estimateMs <= MAX_STAMP_MS;
   }

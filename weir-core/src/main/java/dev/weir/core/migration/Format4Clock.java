@@ -3,6 +3,7 @@ package dev.weir.core.migration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.clock.AgeSnapshot;
+import dev.weir.core.clock.ClockSkip;
 import dev.weir.core.clock.SavedClock;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.version.LegacyExpiry;
@@ -51,6 +52,7 @@ public final class Format4Clock {
         horizonMs,
         blob.path("horizonFloorMs").asLong(),
         offsetMs,
+        new ClockSkip(stampMs, /* skippedMs= */ 0),
         /* isStopped= */ false,
         timeline.path("unconfirmed").isNull(),
         hostTime,

@@ -13,14 +13,12 @@ import java.util.function.ObjLongConsumer;
 /** When each host last lost durable data. A reply that it sent before then was still truthful. */
 final class DataLossLog {
   private final Map<NodeId, Long> lossNanos = new HashMap<>();
-  private final Map<NodeId, Long> firstLossNanos = new HashMap<>();
   private final List<Consumer<DiskImage>> oldDiskListeners = new ArrayList<>();
   private ObjLongConsumer<SimulatedHost> clockRollbackListener = (host, imageNanos) -> {};
   private boolean hasHadRollback;
 
   void recordLoss(SimulatedHost host, long nowNanos) {
     lossNanos.put(host.getAddress(), nowNanos);
-    firstLossNanos.putIfAbsent(host.getAddress(), nowNanos);
   }
 
   void addOldDiskListener(Consumer<DiskImage> listener) {
@@ -51,11 +49,6 @@ final class DataLossLog {
   /** Returns -1 if no host has lost anything. */
   long getLastLossNanos() {
     return lossNanos.values().stream().mapToLong(Long::longValue).max().orElse(-1);
-  }
-
-  /** Returns -1 if the host has lost nothing. */
-  long getFirstLossNanos(SimulatedHost host) {
-    return firstLossNanos.getOrDefault(host.getAddress(), -1L);
   }
 
   /** Returns -1 if the host has lost nothing. */

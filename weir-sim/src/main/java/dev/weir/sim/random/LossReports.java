@@ -57,7 +57,7 @@ final class LossReports {
 
   /** An erased disk needs a peer's old disk (ME-89). */
   private boolean mayLookRolledBack(SimulatedHost host) {
-    return dataLosses.getFirstLossNanos(host) >= 0 && dataLosses.hasHadRollback();
+    return dataLosses.getLastLossNanos(host) >= 0 && dataLosses.hasHadRollback();
   }
 
   private void failRun(SimulatedHost host, String code, List<DataLoss> losses) {

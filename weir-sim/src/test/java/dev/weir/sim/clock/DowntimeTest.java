@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Only wall clocks can measure an outage of all nodes, so the estimate hides values but frees none.
@@ -125,12 +124,25 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-43: wall time is set back before a measured age has reached the TTL",
-      withExceptions = AssertionError.class)
   void backwardStepOfAllWallClocksRevivesNoValueThatHasJustExpired() {
     checkBackwardStep(TTL_SECONDS, /* cutsPower= */ false);
     checkBackwardStep(TTL_SECONDS, /* cutsPower= */ true);
+  }
+
+  @Test
+  void backwardStepProlongsNoValueWhileAMemberIsDown() {
+    startCluster(true, 600_000);
+    cluster.getFallbacks(KEY).get(0).cutPower();
+    writeValue(cluster.getReplicas(KEY).get(0)).getResult();
+    cluster.getReplicas(KEY).forEach(SimulatedHost::cutPower);
+    cluster.runFor(Duration.ofSeconds(30));
+    setClockSkews(-SingleKeyScenario.HOUR_MS);
+    cluster.getReplicas(KEY).forEach(SimulatedHost::start);
+
+    cluster.runFor(Duration.ofSeconds(TTL_SECONDS - 32));
+    assertThat(cluster.readValues(cluster.getReplicas(KEY).get(0), KEY)).containsExactly("a");
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.readValues(cluster.getReplicas(KEY).get(0), KEY)).isEmpty();
   }
 
   private void checkBackwardStep(int ageSeconds, boolean cutsPower) {
@@ -150,9 +162,6 @@ class DowntimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "VE-43: wall time is set back before a measured age has reached the TTL",
-      withExceptions = AssertionError.class)
   void restartOfAllProcessesUnderSlowClocksRevivesNoValueWithoutAMeasuredAge() {
     startCluster(true, 600_000);
     writeValue();

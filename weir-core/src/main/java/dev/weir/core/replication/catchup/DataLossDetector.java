@@ -118,6 +118,9 @@ final class DataLossDetector {
   }
 
   private void handleRollback(DiskCheck.Rollback rollback) {
+    if (rollback.isErasedProcess()) {
+      return;
+    }
     boolean isLate = lateLosses.isLate(rollback);
     if (isLate) {
       lateLosses.raiseWarning();

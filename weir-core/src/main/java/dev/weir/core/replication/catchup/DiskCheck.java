@@ -56,8 +56,10 @@ final class DiskCheck {
    * @param peer null if the evidence is on this host
    * @param isUndated whether the process may have run before the earlier answers of {@code peer}.
    *     That peer knows it only from a later process, or has returned with another directory.
+   * @param isErasedProcess whether the process is one more of those that this directory replaced
+   *     when it began empty. Its copies have counted as lost since another peer showed the first.
    */
-  record Rollback(@Nullable NodeId peer, boolean isUndated) {}
+  record Rollback(@Nullable NodeId peer, boolean isUndated, boolean isErasedProcess) {}
 
   private final RepairContext context;
 
@@ -123,7 +125,7 @@ final class DiskCheck {
   private void checkLocalEvidence() {
     LogPosition lostPosition = lineage.lostPosition();
     if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
-      reportRollback(new Rollback(/* peer= */ null, /* isUndated= */ false));
+      reportRollback(new Rollback(/* peer= */ null, /* isUndated= */ false, /* isErasedProcess= */ false));
       recordLostPositions(List.of(lostPosition));
     }
   }
@@ -361,9 +363,18 @@ final class DiskCheck {
           new Rollback(
               peer,
               !hasSameDirectory
-                  || !lostPredecessors.stream().allMatch(datedProcesses::hasProcessOf)));
+                  || !lostPredecessors.stream().allMatch(datedProcesses::hasProcessOf),
+              previous == null && showsErasedProcess(reply)));
     }
     recordLostPositions(Stream.concat(lostPositions.stream(), lostPredecessors.stream()).toList());
+  }
+
+  /** A process that descends from this directory has reported it as a predecessor. */
+  private boolean showsErasedProcess(Reply firstReply) {
+    return hasStartedEmpty()
+        && !positions.lostPositions().isEmpty()
+        && Stream.concat(firstReply.listOtherPositions().stream(), firstReply.predecessors().stream())
+            .noneMatch(positions::hasProcess);
   }
 
   /** Returns whether the peer had heard from this directory before this process reported. */

@@ -73,7 +73,12 @@ public record RecoveredPositions(
         && starts.stream().noneMatch(it -> it.skipsPosition(position));
   }
 
-  /** Returns whether the process of {@code position} has run on this directory. */
+  /** Returns whether the process of {@code position} runs or has run on this directory. */
+  boolean hasProcess(LogPosition position) {
+    return starts.stream().anyMatch(it -> it.incarnation() == position.incarnation());
+  }
+
+  /** Returns whether a later process has recovered what the process of {@code position} wrote. */
   boolean hasEarlierProcess(LogPosition position) {
     return starts.stream().anyMatch(it -> it.recovered().incarnation() == position.incarnation());
   }
