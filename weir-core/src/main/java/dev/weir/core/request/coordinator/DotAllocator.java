@@ -77,6 +77,16 @@ final class DotAllocator {
       }
     }
 
+    /**
+     * Returns false if the dot waits for a node that {@code selected} leaves out, or if a witness
+     * cannot store and {@code selected} has a further node.
+     */
+    boolean suitsWitnesses(DotQuorum selected) {
+      return selected.sessions().containsAll(pendingSessions)
+          && (witnesses.nodes().containsAll(selected.nodes())
+              || witnesses.sessions().stream().allMatch(TokenSession::canStore));
+    }
+
     /** The process that this one resumed from may have stored the dot, so no write may cover it. */
     void abandonDot() {
       pendingSessions.forEach(session -> session.removeClaim(this));
@@ -132,13 +142,13 @@ final class DotAllocator {
   }
 
   /**
-   * Gives a waiting write a dot, if it has none or waits for a node that is no witness any more.
+   * Gives a waiting write a dot, unless it has one that suits the present witnesses.
    */
   void advanceWrite(WriteOperation write) {
     DotQuorum witnesses = waitingWrites.containsKey(write) ? findWitnesses(write) : null;
     Candidate previous = waitingWrites.get(write);
     if (witnesses == null
-        || (previous != null && witnesses.sessions().containsAll(previous.pendingSessions))) {
+        || (previous != null && previous.suitsWitnesses(witnesses))) {
       return;
     }
     KeyState delta =

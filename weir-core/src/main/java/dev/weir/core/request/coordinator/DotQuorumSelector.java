@@ -23,6 +23,7 @@ final class DotQuorumSelector {
   private final Dispatcher dispatcher;
   private final PeerHealth health;
   private final NodeId selfId;
+  private final LocalDiskCheck localDisk;
   private final Runnable sessionListener;
   private final Map<NodeId, TokenSession> sessions = new HashMap<>();
 
@@ -32,11 +33,12 @@ final class DotQuorumSelector {
    */
   private final long maxHedgeDelayNanos;
 
-  /** {@code sessionListener} runs when a session has failed or has a new id. */
+  /** {@code sessionListener} runs when a session has failed, has a new id, or cannot store. */
   DotQuorumSelector(Dispatcher dispatcher, Runnable sessionListener) {
     this.dispatcher = dispatcher;
     this.health = dispatcher.health;
     this.selfId = dispatcher.context.selfId();
+    this.localDisk = new LocalDiskCheck(dispatcher.context);
     this.sessionListener = sessionListener;
     this.maxHedgeDelayNanos =
         MILLISECONDS.toNanos(dispatcher.context.settings().get(Coordinator.TIMEOUT_MS)) / 2;
@@ -58,7 +60,7 @@ final class DotQuorumSelector {
       ClusterView view, Placement placement, List<NodeId> candidates, long nowNanos) {
     List<NodeId> nodes = filterResponding(candidates, node -> false, nowNanos);
     List<NodeId> usableNodes = filterUsable(nodes);
-    if (usableNodes.size() <= QUORUM_SIZE
+    if (usableNodes.stream().filter(this::canStore).count() <= QUORUM_SIZE
         || !placement.isQuorum(usableNodes.stream().mapToInt(placement::getOwnerBit).sum())) {
       nodes =
           filterResponding(
@@ -89,6 +91,12 @@ final class DotQuorumSelector {
 
   private boolean isReady(NodeId node) {
     return node.equals(selfId) || getSession(node).isOpen();
+  }
+
+  private boolean canStore(NodeId node) {
+    return node.equals(selfId)
+        ? localDisk.canStore()
+        : getSession(node).canStore();
   }
 
   private List<NodeId> filterUsable(List<NodeId> nodes) {

@@ -29,8 +29,9 @@ final class DotTokenService {
    *
    * @param batchDigest that of the request. A snapshot restores the call ids and TCP sequence
    *     numbers too, so a retransmitted response can match another request.
+   * @param canStore see {@link LocalDiskCheck}. A node with a failed disk still redeems tokens.
    */
-  record Response(boolean isRedeemed, long nextToken, long batchDigest) {}
+  record Response(boolean isRedeemed, long nextToken, long batchDigest, boolean canStore) {}
 
   static final RpcMethod<Request, Response> EXCHANGE =
       new RpcMethod<>(
@@ -48,19 +49,21 @@ final class DotTokenService {
                   output
                       .writeBoolean(response.isRedeemed())
                       .writeLong(response.nextToken())
-                      .writeLong(response.batchDigest()),
-              input -> new Response(input.readBoolean(), input.readLong(), input.readLong())));
+                      .writeLong(response.batchDigest()).writeBoolean(response.canStore()),
+              input -> new Response(input.readBoolean(), input.readLong(), input.readLong(), input.readBoolean())));
 
   /** A member holds a few tokens at most. The others were never used, or their holder stopped. */
   private static final int MAX_TOKEN_COUNT = 8_192;
 
   private final NodeContext context;
+  private final LocalDiskCheck disk;
 
   /** Oldest first. */
   private final LongLinkedOpenHashSet tokens = new LongLinkedOpenHashSet();
 
   DotTokenService(NodeContext context) {
     this.context = context;
+    disk = new LocalDiskCheck(context);
   }
 
   void start() {
@@ -78,6 +81,7 @@ final class DotTokenService {
     if (tokens.size() > MAX_TOKEN_COUNT) {
       tokens.removeFirstLong();
     }
-    return new Response(isRedeemed, nextToken, request.batchDigest());
+    return new Response(isRedeemed, nextToken, request.batchDigest(), disk.canStore());
   }
+
 }

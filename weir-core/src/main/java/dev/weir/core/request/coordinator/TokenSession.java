@@ -48,13 +48,14 @@ final class TokenSession {
   private long id;
   private long token;
   private boolean isPending;
+  private boolean canStore = true;
 
   /** When the last exchange started or, if it has ended, when it did. */
   private long lastEventNanos;
 
   private long lastLatencyNanos;
 
-  /** {@code stateListener} runs when the session has failed or has a new id. */
+  /** {@code stateListener} runs when the session has failed, has a new id, or cannot store. */
   TokenSession(NodeContext context, NodeId peer, Runnable stateListener) {
     this.context = context;
     this.peer = peer;
@@ -64,6 +65,11 @@ final class TokenSession {
 
   boolean isOpen() {
     return state == State.OPEN;
+  }
+
+  /** Returns whether the peer's disk took writes at the last exchange. */
+  boolean canStore() {
+    return canStore;
   }
 
   /** Returns a random number of the peer, which a snapshot of this node does not determine. */
@@ -134,12 +140,17 @@ final class TokenSession {
     // The first exchange includes the connection's handshake.
     lastLatencyNanos = isOpen() ? nowNanos - lastEventNanos : 0;
     token = response.nextToken();
+    boolean hasDiskFailed = canStore && !response.canStore();
+    canStore = response.canStore();
     if (!isOpen() || !response.isRedeemed() || response.batchDigest() != request.batchDigest()) {
       id = token;
       rejectClaims(batch, State.OPEN);
       return;
     }
     lastEventNanos = nowNanos;
+    if (hasDiskFailed) {
+      stateListener.run();
+    }
     batch.forEach(claim -> claim.onResult(this, /* isConfirmed= */ true));
     isPending = false;
     if (!queuedClaims.isEmpty()) {
