@@ -248,7 +248,8 @@ public final class Node {
             createEligibilityCheck(),
             repair.getCatchUp().getLossRecords()::listLossPeriods,
             repair.getLossDetection()::checkPosition,
-            repair.getLossDetection()::listPeerPositions)
+            repair.getLossDetection()::listPeerPositions,
+            repair.getLossDetection()::listSourcePositions)
         .start(repair.getCatchUp()::isCaughtUp);
     new ExpiryClock(context).start();
   }

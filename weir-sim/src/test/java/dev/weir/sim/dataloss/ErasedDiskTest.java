@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node starts on an empty or corrupt disk. No directory is rolled back or cloned. */
 class ErasedDiskTest {
@@ -63,6 +65,27 @@ class ErasedDiskTest {
     erased.start();
     cluster.runFor(Duration.ofSeconds(15));
     cluster.getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(listHealthChecks(cluster, erased)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"repair-checked-peers", "repair-"})
+  void clusterBecomesHealthyIfTheErasedNodeStopsBeforeItsBlobsAreDurable(String blobPrefix) {
+    SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(NODE_COUNT).build();
+    cluster.runFor(Duration.ofSeconds(5));
+    SimulatedHost erased = cluster.getHost(0);
+    erased.replaceDisk(new DiskImage());
+    cluster.isolateHost(erased);
+    erased.getDisk().setStalledBlobPrefix(blobPrefix);
+    erased.start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    erased.cutPower();
+    erased.getDisk().setStalledBlobPrefix(null);
+    cluster.getNetwork().heal();
+    erased.start();
     cluster.runFor(Duration.ofSeconds(30));
 
     assertThat(listHealthChecks(cluster, erased)).isEmpty();

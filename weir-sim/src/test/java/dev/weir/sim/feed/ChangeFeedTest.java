@@ -1151,14 +1151,65 @@ public class ChangeFeedTest {
     assertThat(readEntries()).contains("unread=[2]");
   }
 
-  @Test
-  @ExpectedToFail(value = "FE-28", withExceptions = AssertionError.class)
-  void resumesAfterAnUndetectedRollbackAndALaterDiskReplacement() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterAnUndetectedRollbackAndALaterDiskReplacement(boolean rebootsAfterwards) {
     rollBackUnreportedWrite();
     replaceDisk(fixture.second, new DiskImage());
+    if (rebootsAfterwards) {
+      replaceDisk(fixture.third, fixture.third.getDisk().getImage().copy());
+    }
 
     assertThat(cluster.readValues(coordinator, "read")).containsExactly("1");
     assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "FE-28: the cursor forgets the replaced disk's position while the other node is down",
+      withExceptions = AssertionError.class)
+  void resumesAfterAnUndetectedRollbackAndAPageThatOnlyTheReplacedDiskAnswers() {
+    rollBackUnreportedWrite();
+    replaceDisk(fixture.second, new DiskImage());
+    fixture.third.crash();
+    readEntries();
+    fixture.third.start();
+    fixture.runSeconds(10);
+
+    assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresACursorIfAnUndetectedRollbackPrecedesTheSyncFromAnErasedDisk(boolean erasesLater) {
+    startCluster(RepairFixture.configureThreeNodes());
+    fixture.runSeconds(10);
+    coordinator = fixture.third;
+    DiskImage snapshot = fixture.third.getDisk().getImage().copy();
+    cluster.isolateHost(fixture.first);
+    cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
+    cluster.writeValue(coordinator, "undone", "1");
+    assertThat(readEntries()).containsOnly("undone=[1]");
+    fixture.third.replaceDisk(snapshot);
+    cluster.getNetwork().heal();
+    if (erasesLater) {
+      // The second node answers reports, but serves no sync.
+      cluster
+          .getNetwork()
+          .setFrameFilter(
+              (sender, receiver, id) ->
+                  !sender.equals(fixture.second.getId()) || id % 128 == POSITION_MESSAGE_ID);
+      fixture.third.start();
+      fixture.runSeconds(10);
+    }
+    fixture.second.replaceDisk(new DiskImage());
+    cluster.getNetwork().heal();
+    cluster.getHosts().forEach(SimulatedHost::start);
+    fixture.waitUntilCaughtUp();
+    fixture.runSeconds(10);
+
+    assertThat(cluster.readValues(coordinator, "undone")).isEmpty();
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
   }
 
   @Test

@@ -129,6 +129,7 @@ public final class CatchUp {
 
   private final LossRecords lossRecords;
   private final DataLossDetector lossDetector;
+  private final PeerSurvivals survivals;
 
   private final BlobWriter<Saved> blob;
   private final CatchUpClaims claims;
@@ -155,6 +156,7 @@ public final class CatchUp {
     this.diskCheck = detection.getDiskCheck();
     this.lossRecords = detection.getRecords();
     this.lossDetector = detection.getDetector();
+    this.survivals = detection.getSurvivals();
     this.blob =
         new BlobWriter<>(context.node(), "repair-caught-up-2", Saved.class, this::createSaved);
     Saved saved = blob.readBlob();
@@ -273,7 +275,7 @@ public final class CatchUp {
         && context.getOwnedPartitions().stream().allMatch(synced::get)
         && !mayOwnUnknownLostCopies()) {
       lossDetector.recordRecovery();
-
+      diskCheck.recordSync();
       if (context.node().pendingBlobs().isEmpty()) {
         context.store().confirmRepair();
       }
@@ -404,6 +406,9 @@ public final class CatchUp {
           return startNanos != null && followsEarlierWrites(partitionIndex, omitted, startNanos);
         });
     if (sources.isEmpty()) {
+      if (omitted != null) {
+        survivals.recordOmittedSource(omitted);
+      }
       markCaughtUp(partitionIndex);
       return;
     }

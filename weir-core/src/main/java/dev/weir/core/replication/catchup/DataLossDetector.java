@@ -63,7 +63,7 @@ final class DataLossDetector {
 
   DataLossDetector(RepairContext repairContext, DiskCheck diskCheck, LossRecords records) {
     this.diskCheck = diskCheck;
-    this.lateLosses = new LateLossDetector(repairContext, records);
+    this.lateLosses = new LateLossDetector(repairContext, records, diskCheck.wasChecked());
     this.records = records;
     this.context = repairContext.node();
     this.isDiskUnverified = diskCheck.hasStartedEmpty();

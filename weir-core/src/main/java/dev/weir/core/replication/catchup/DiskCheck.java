@@ -62,7 +62,7 @@ final class DiskCheck {
   record Rollback(@Nullable NodeId peer, boolean isUndated, boolean isErasedProcess) {}
 
   private final RepairContext context;
-
+  private final PeerSurvivals survivals;
   private final SuspensionDetector suspensions = new SuspensionDetector();
   private final DirectoryEpoch lineage;
   private final long processStartNanos;
@@ -83,7 +83,8 @@ final class DiskCheck {
   private boolean isRolledBack;
   private boolean isChecked;
 
-  DiskCheck(RepairContext context) {
+  DiskCheck(RepairContext context, PeerSurvivals survivals) {
+    this.survivals = survivals;
     this.context = context;
     this.lineage = context.node().lineage();
     long uptimeNanos = context.loop().readUptimeNanos();
@@ -192,6 +193,11 @@ final class DiskCheck {
     return reply != null && reply.claim().firstIncarnation() <= incarnation;
   }
 
+  /** Returns whether all peers have answered an earlier process on this directory. */
+  boolean wasChecked() {
+    return wasChecked;
+  }
+
   /** Returns whether the directory began empty, and no earlier process has heard from all peers. */
   boolean hasStartedEmpty() {
     return !wasChecked && positions.hasStartedEmpty();
@@ -263,8 +269,14 @@ final class DiskCheck {
             .allMatch(reply -> reply != null && reply.claim().predecessorCount() == 0);
   }
 
-  private void reportToAllPeers() {
+  /** Reports that every owned partition is synced. */
+  void recordSync() {
+    if (!isViewOutdated() && !context.topology().isReplayingViews() && survivals.recordSync()) {
+      reportToAllPeers();
+    }
+  }
 
+  private void reportToAllPeers() {
     context.getPeers().forEach(this::reportPosition);
   }
 
@@ -273,6 +285,7 @@ final class DiskCheck {
       return;
     }
     long sentNanos = context.loop().getNanos();
+    boolean wasSynced = survivals.isSynced();
     Reply last = replies.get(peer);
     PositionSet known = last == null ? PositionSet.EMPTY : new PositionSet(last.predecessors());
     var report =
@@ -287,7 +300,12 @@ final class DiskCheck {
             .rpc()
             .call(peer, PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS)
             .whenComplete((reply, failure) -> pendingPeers.remove(peer))
-            .thenAccept(reply -> handleReply(peer, reply, sentNanos)));
+            .thenAccept(reply -> {
+ handleReply(peer, reply, sentNanos);
+ if (wasSynced && reply.ownRecovered() != null) {
+   survivals.recordAnswer(peer, reply.time().incarnation(), reply.ownRecovered());
+ }
+}));
   }
 
   private void handleReply(NodeId peer, Reply reply, long sentNanos) {

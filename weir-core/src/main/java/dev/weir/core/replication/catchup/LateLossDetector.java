@@ -37,7 +37,11 @@ final class LateLossDetector {
   private long lastCatchUpNanos;
   private List<NodeId> lastPeers = List.of();
 
-  LateLossDetector(RepairContext context, LossRecords records) {
+  /**
+   * @param wasChecked see {@link DiskCheck#wasChecked}. Without the blob, such a directory is one of
+   *     release 0.4.1. Any other has stopped before its first blobs were durable.
+   */
+  LateLossDetector(RepairContext context, LossRecords records, boolean wasChecked) {
     this.context = context;
     this.records = records;
     this.lastCatchUpNanos = context.loop().getNanos();
@@ -46,7 +50,7 @@ final class LateLossDetector {
             context.node(), "repair-checked-peers", Saved.class, () -> new Saved(checkedPeers));
     if (!context.store().getRecoveredPosition().equals(LogPosition.EMPTY)) {
       Saved saved = blob.readBlob();
-      Set<NodeId> savedPeers = saved == null ? Set.of() : saved.checkedPeers();
+      Set<NodeId> savedPeers = saved != null ? saved.checkedPeers() : wasChecked ? Set.of() : null;
       checkedPeers = savedPeers == null ? null : new TreeSet<>(savedPeers);
     }
   }

@@ -23,6 +23,7 @@ public final class LossDetection {
   private final RepairContext context;
   private final LossRecords records;
   private final PositionRegistry registry;
+  private final PeerSurvivals survivals;
   private final DiskCheck diskCheck;
   private final DataLossDetector detector;
 
@@ -30,7 +31,8 @@ public final class LossDetection {
     this.context = context;
     records = new LossRecords(context);
     registry = new PositionRegistry(context.node(), context.topology());
-    diskCheck = new DiskCheck(context);
+    survivals = new PeerSurvivals(context);
+    diskCheck = new DiskCheck(context, survivals);
     detector = new DataLossDetector(context, diskCheck, records);
   }
 
@@ -43,6 +45,10 @@ public final class LossDetection {
 
   public LossRecords getRecords() {
     return records;
+  }
+
+  PeerSurvivals getSurvivals() {
+    return survivals;
   }
 
   DiskCheck getDiskCheck() {
@@ -75,6 +81,15 @@ public final class LossDetection {
   /** Returns the position that {@code peer} last reported to this node, if any. */
   public @Nullable LogPosition findPeerPosition(NodeId peer) {
     return registry.findLatestPosition(peer);
+  }
+
+  /** Returns {@link PeerSurvivals#listPositions} by peer. */
+  public Map<NodeId, List<LogPosition>> listSourcePositions(LogPosition lostPosition) {
+    Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
+    if (diskCheck.getPositions().hasProcess(lostPosition)) {
+      context.getPeers().forEach(it -> positions.put(it, survivals.listPositions(it, lostPosition)));
+    }
+    return positions;
   }
 
   /** Returns, by peer, the highest reported position of each of its processes. */

@@ -37,6 +37,8 @@ final class PositionRegistry {
    * @param viewEpoch 0 without a view
    * @param exclusiveNanos for how long no other process has reported in the sender's name
    * @param predecessors the union of the name's {@link Report#predecessors}
+   * @param ownRecovered the position from which the answering process started, or null if it may
+   *     have resumed from a memory snapshot since
    */
   record Reply(
       @Nullable LogPosition position,
@@ -46,7 +48,8 @@ final class PositionRegistry {
       SuspensionDetector.PeerTime time,
       long viewEpoch,
       long exclusiveNanos,
-      List<LogPosition> predecessors) {
+      List<LogPosition> predecessors,
+      @Nullable LogPosition ownRecovered) {
     /** Returns the positions of the other processes, most recent report first. */
     List<LogPosition> listOtherPositions() {
       return Stream.concat(Stream.ofNullable(position), earlierPositions.stream()).toList();
@@ -171,7 +174,8 @@ final class PositionRegistry {
                     time,
                     view == null ? 0 : view.getEpoch(),
                     exclusiveNanos,
-                    known.positions()));
+                    known.positions(),
+ context.stamps().getSuspensionCount() == 0 ? context.store().getRecoveredPosition() : null));
   }
 
   private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {

@@ -39,14 +39,25 @@ final class ChangeProtocol {
    *     ListRequest#position} is null.
    * @param peerPositions what the node remembers of its peers; empty unless {@code status} {@link
    *     PositionStatus#isUnreported}
+   * @param sourcePositions the peers' positions from which the node has restored what it had at an
+   *     {@link PositionStatus#UNDETECTED} position
    */
   record History(
       PositionStatus status,
       LogPosition durablePosition,
       boolean refusesWrites,
-      List<PeerPosition> peerPositions) {
+      List<PeerPosition> peerPositions,
+      List<PeerPosition> sourcePositions) {
     boolean remembersPosition(NodeId peer, LogPosition position) {
-      return peerPositions.stream()
+      return coversPosition(peerPositions, peer, position);
+    }
+
+    boolean hasRecoveredFrom(NodeId peer, LogPosition position) {
+      return coversPosition(sourcePositions, peer, position);
+    }
+
+    private static boolean coversPosition(List<PeerPosition> known, NodeId peer, LogPosition position) {
+      return known.stream()
           .anyMatch(it -> it.peer().equals(peer) && it.position().coversPosition(position));
     }
   }
@@ -131,13 +142,14 @@ final class ChangeProtocol {
             CursorLogPosition.POSITION_CODEC.encode(history.durablePosition(), output);
             output.writeBoolean(history.refusesWrites());
             PEER_POSITIONS_CODEC.encode(history.peerPositions(), output);
+PEER_POSITIONS_CODEC.encode(history.sourcePositions(), output);
           },
           input ->
               new History(
                   Wire.readEnum(input, PositionStatus.values()),
                   CursorLogPosition.POSITION_CODEC.decode(input),
                   input.readBoolean(),
-                  PEER_POSITIONS_CODEC.decode(input)));
+                  PEER_POSITIONS_CODEC.decode(input), PEER_POSITIONS_CODEC.decode(input)));
 
   private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
   private static final Codec<List<KeyState>> STATES_CODEC =

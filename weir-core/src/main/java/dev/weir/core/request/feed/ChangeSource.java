@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -68,6 +69,7 @@ public final class ChangeSource {
   private final IntFunction<List<LossPeriod>> lossPeriods;
   private final PositionCheck positionCheck;
   private final Supplier<Map<NodeId, List<LogPosition>>> peerPositions;
+  private final Function<LogPosition, Map<NodeId, List<LogPosition>>> sourcePositions;
   private final ChangeLog log;
 
   public ChangeSource(
@@ -75,7 +77,9 @@ public final class ChangeSource {
       QuorumEligibilityCheck guard,
       IntFunction<List<LossPeriod>> lossPeriods,
       PositionCheck positionCheck,
-      Supplier<Map<NodeId, List<LogPosition>>> peerPositions) {
+      Supplier<Map<NodeId, List<LogPosition>>> peerPositions,
+ Function<LogPosition, Map<NodeId, List<LogPosition>>> sourcePositions) {
+    this.sourcePositions = sourcePositions;
     this.peerPositions = peerPositions;
     this.positionCheck = positionCheck;
     this.lossPeriods = lossPeriods;
@@ -163,13 +167,13 @@ public final class ChangeSource {
         status,
         context.store().getDurablePosition(),
         disk != null && (disk.error() != null || disk.diskLow()),
-        includesPeers ? listPeerPositions() : List.of());
+        includesPeers ? listPositions(peerPositions.get()) : List.of(),
+ status == PositionStatus.UNDETECTED ? listPositions(sourcePositions.apply(position)) : List.of());
   }
 
-  private List<PeerPosition> listPeerPositions() {
+  private static List<PeerPosition> listPositions(Map<NodeId, List<LogPosition>> positionsByPeer) {
     List<PeerPosition> result = new ArrayList<>();
-    peerPositions
-        .get()
+    positionsByPeer
         .forEach(
             (peer, positions) -> positions.forEach(it -> result.add(new PeerPosition(peer, it))));
     return result;

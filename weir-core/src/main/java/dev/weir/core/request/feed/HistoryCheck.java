@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * CursorLogPosition} positions, or in that of a node whose witness records a sole copy. A replica
  * that lacks its position has recovered the state from the other, unless both were lost together.
  * The cluster reports that as a {@code DATA_LOSS} if peers remember the positions, and this class
- * if they do not. It uses no clock.
+ * if they do not, unless one has recovered from the other in between. It uses no clock.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -349,6 +349,11 @@ final class HistoryCheck {
       InSyncState inSync = placement.inSync();
       for (NodeId peer : peers) {
         History history = histories.get(peer);
+        if (lost.hasRecoveredFrom(peer, findWitnessPosition(cursor, peer))
+            || (history != null
+                && history.hasRecoveredFrom(lostNode, findWitnessPosition(cursor, lostNode)))) {
+          continue;
+        }
         if (history == null) {
           boolean isExcluded =
               !isUndetected && inSync.isExclusionComplete() && inSync.isExcluded(peer);
