@@ -1190,6 +1190,7 @@ public class ChangeFeedTest {
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
     cluster.writeValue(coordinator, "undone", "1");
     assertThat(readEntries()).containsOnly("undone=[1]");
+    fixture.third.cutPower();
     fixture.third.replaceDisk(snapshot);
     cluster.getNetwork().heal();
     if (erasesLater) {
