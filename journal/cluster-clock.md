@@ -85,11 +85,19 @@ An unconfirmed entry is now collected only once the shared age map proves its TT
 - A client advances a clock sample at the full rate for 1.5 s, and a slowed clock would refuse that stamp. Samples are therefore 24 ms low, and released clients need no change.
 - A restart began at the end of the latest stored time bucket, up to 1 s ahead. The random simulation showed those gains adding up to 3 s, which flagged every write. It now begins at the bucket's start.
 
+### The stamp clock as a measured age
+
+A read needed both clocks, so a backward step of the wall clocks showed expired values again, and prolonged them for as long as a member was down. The stamp clock is distrusted only because it can jump.
+`ClockSkip` now records its last jump, and a confirmed value with a later stamp is hidden by the stamp clock alone. A margin of 1 s leaves the exact time to wall clocks that agree.
+
+At first only estimates and restores counted as jumps, and each node kept its own record. Two tests of `LaggingStampTest` then hid a value early: most hosts had had a hidden pause, so their wall time had protected it.
+A standstill of a running node now counts too, and clock samples carry the latest jump. A sample is 8 bytes longer, and frames are unchanged.
+
 ## What got worse
 
 - A write of two nodes after a hidden pause is hidden early by that pause ([VE-15](bugs/VE-15.md)). Receipts had covered that unless a node also rebooted.
 - A backward step of all wall clocks can show an expired value until its measured age has reached its TTL ([VE-43](bugs/VE-43.md)). On real processes, values were read 28 s after their expiry when all nodes restarted under clocks that were 60 s slow.
-  The measured time could hide a confirmed value that was written since the last skip. That would be one more rule, and was not built.
+  That now concerns only values from before the clock's last jump.
 - An unconfirmed value expires late by the downtime of its replicas. If the older copy is only on a fallback, reads can hide it and show it again with correct clocks ([VE-83](bugs/VE-83.md)).
 
 The simulated store measures an uptime for each second of writes, and so hides values sooner than the real one, which has one for each file. `ReclamationTest.unconfirmedValuesExpire…` checks the real store.

@@ -18,3 +18,11 @@ Release 0.4.1 decided these cases by wall times, and got most of them right. Wri
 Advancing an upgraded cluster's clock to wall time would remove the usual cause, but end all its periods early once.
 
 **Tests.** The six tests of `RestoreRuleTest` that name BK-86 are expected to fail.
+
+## Three designs for upgraded clusters, rejected by reasoning
+
+| Design | Why not |
+|---|---|
+| The clock advances once, when all members are upgraded. | Every running period ends early by the old outages, so a late lower sequence stays as a sibling and a deleted value's retry returns. That is this bug's effect at a failover, given to every upgraded cluster, also to those without a standby. A link in both directions already causes the same jump, at a time that the operator chooses. |
+| An import adds the difference of the two clusters' old outages to each writer's stamps. | It is exact only for writes after both upgrades. Backups and links of 0.4.1 have no such constant, so one write arrives with different stamps. A delete that returns with too low a bound then misses its value. |
+| The clock runs 1/128 faster until it has caught up. | The rounding of bounds covers that rate, so no period is shortened. But each hour of outages takes five days, and fast wall clocks would hide values early meanwhile. |

@@ -1,6 +1,6 @@
 # FE-28: A cursor expires after an undetected rollback of one replica and the later loss of another
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulator, in seed 900000029. It fails at the same simulated time before and after the last fix of [BK-36](BK-36.md#the-last-two-cases), so it comes from the [earlier rule](BK-36.md#rollbacks-that-one-witness-shows). Release 0.4.0 has no witnesses.
 
@@ -15,7 +15,17 @@ The consumer's pages in that time kept the old witness, and it then paused. Afte
 **Tried.** Resuming if the rolled-back node remembers a position of the second replica that covers its witness. The expected failure passed, but `expiresACursorAfterARollbackOfWhichAPeerRemembersOnePosition` failed: the consumer kept an undone write.
 A node also learns the positions of its peers' lost directories, so remembering one proves no sync from it.
 
-**Not built.** Each start could durably record the position of every source at its first complete sync of each partition. That needs the position in sync replies, and a record that follows transfers.
+**Fix.** `PeerSurvivals` records each process of a peer that answers after this directory has synced all its partitions. Such a process had every write that it had shared with the directory before that start, so the syncs have restored them.
+A node that answers `UNDETECTED` lists these processes, and `HistoryCheck` skips a pair if the other replica's witness is among them. A source that an exclusion has omitted is not recorded, nor is a process that has been suspended.
 
-**Tests.** `ChangeFeedTest.resumesAfterAnUndetectedRollbackAndALaterDiskReplacement` is expected to fail. `resumesWithAPageBetweenAnUndetectedRollbackAndADiskReplacement` is its control.
-The simulator's consumer does not excuse the expiry, so the seed still fails. It has not run on real processes.
+| Rejected by reasoning | Why |
+|---|---|
+| The source's exact position at the sync | A page between the sync and the node's first final answer moves the witness beyond it. |
+| The node answers `REPORTED` if no peer has rebooted during its catch-up | It needs no change in the feed, but proves nothing after a power loss of two nodes, the likely cause of a short rollback. |
+| A position report after every page | It costs calls for each page, and the peers keep offsets in memory for 5 s. |
+
+**What remains.** If the rolled-back node does not answer the page in which the other shows its loss, the cursor keeps only that status, and not the lost position. It then expires as before. So it does if the other replica had been suspended.
+The position would need a new field in the cursor, which the proxies of earlier releases parse.
+
+**Tests.** `ChangeFeedTest.resumesAfterAnUndetectedRollbackAndALaterDiskReplacement` was the expected failure. `expiresACursorIfAnUndetectedRollbackPrecedesTheSyncFromAnErasedDisk` fails if a process counts before the syncs.
+`resumesAfterAnUndetectedRollbackAndAPageThatOnlyTheReplacedDiskAnswers` is expected to fail. The simulator's consumer does not excuse the expiry. It has not run on real processes.

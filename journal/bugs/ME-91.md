@@ -1,6 +1,6 @@
 # ME-91: A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS`
 
-Status: open, only after corruption
+Status: fixed
 
 **Found by** an independent reviewer (a model), after narrowing the simulator's check of that warning to rollbacks and clones.
 
@@ -13,4 +13,15 @@ No directory was rolled back or cloned, and no write is lost. It occurred for 1 
 
 **Tests.** `ErasedDiskTest.clusterBecomesHealthyIfTheDiskIsErasedDuringARingChange` and its control, which erases the disk after the change. The random simulation no longer excuses this case.
 
-**After corruption.** A recovery that finds corruption raised the same warning in 1 seed of 3,550. The random simulation does not excuse that. Its cause is not traced, and it has no directed test.
+**After corruption.** A directory whose corruption is not repaired yet recovers as an empty one, so the cause and the fix are the same. The seed of 1 in 3,550 cannot be replayed on this build, but a directed test showed the warning.
+
+**Two more causes.** Neither needs a ring change.
+
+| History | Cause | Fix |
+|---|---|---|
+| The erased disk's last process had reached only one peer, which answers after the catch-up. | Any newly revealed process was late. | A directory that began empty and has recorded that loss counts it as the same loss, if the peer's first answer names no process of this directory. It still catches up again. |
+| The erased node stops before its first blobs are durable (seed 3000226). | A missing set of checked peers meant a directory of 0.4.1. | It means that only if all peers have answered an earlier process. |
+
+The first fix also omits the warning if the name's old disk runs beside the new one, restarts, and reaches only that peer. A higher offset of the same process was already treated so.
+
+`ErasedDiskTest` has a test for corruption and for each row, and each failed without its fix.

@@ -111,7 +111,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-50](VE-50.md) | Quorum reads hid a restarted sequence that got `OK` | fixed |
 | [VE-51](VE-51.md) | Ranges, scans, backups and direct reads omitted writes that got `OK` | redefined by the contract |
 | [VE-52](VE-52.md) | Repair never delivered a retry's bound or a refused write's marker | fixed |
-| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a known issue |
+| [VE-53](VE-53.md) | An expired hint removed a later write that got `OK` | fixed, with a documented limit |
 | [VE-54](VE-54.md) | A value lost its writer | redefined by the contract |
 | [VE-55](VE-55.md) | Quorum reads hid a restarted writer while a replica was down | fixed |
 | [VE-56](VE-56.md) | The purge revived replaced values although the disks had room | fixed, with a documented limit |
@@ -141,17 +141,17 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-80](VE-80.md) | A returning node made reads show expired values again | fixed |
 | [VE-81](VE-81.md) | A rollback that was detected late revived a deleted value | fixed |
 | [VE-82](VE-82.md) | `repair verify` fails on a healthy cluster while its replicas collect a key | fixed |
-| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | documented limit |
+| [VE-83](VE-83.md) | Two nodes that return together make quorum reads show expired values again | open |
 | [VE-84](VE-84.md) | A report after a rollback replaced a true delivery record, and a restart that got `OK` was lost | fixed |
 | [VE-85](VE-85.md) | A hint with a conflict was never delivered over a slow link | fixed |
-| [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | documented limit |
+| [VE-86](VE-86.md) | A returning pair that takes a write makes reads show expired values again | open |
 | [VE-87](VE-87.md) | A holder that lost its disk before the upgrade vouched for the lost writes | fixed |
 | [VE-88](VE-88.md) | A replica that missed the ended sequence loses a restart | redefined by the contract |
 | [VE-89](VE-89.md) | A read repair removed a restart that followed its read | fixed |
 | [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | fixed |
 | [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | redefined by the contract |
 | [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
-| [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | open |
+| [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | fixed |
 | [VE-94](VE-94.md) | Quorum reads fail for 5 s when two nodes rejoin after a reboot under slow wall clocks | open |
 | [VE-97](VE-97.md) | A sequence check runs with the stamp of a stopped clock | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
@@ -269,10 +269,10 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-25](FE-25.md) | `weir changes` appends to a partial line | fixed |
 | [FE-26](FE-26.md) | The feed's expiry time differs from the time at which reads hide the value | fixed for new entries; a known issue for those that precede the clock fault |
 | [FE-27](FE-27.md) | `weir changes` saves a cursor past lines that wait in a pseudo-terminal | fixed |
-| [FE-28](FE-28.md) | A cursor expires after an undetected rollback of one replica and the later loss of another | open |
+| [FE-28](FE-28.md) | A cursor expires after an undetected rollback of one replica and the later loss of another | partly fixed |
 | [FE-29](FE-29.md) | A consumer kept a lost write if the node with its only copy had ceased to be a replica | fixed |
 | [FE-30](FE-30.md) | A restarted `weir changes` appends an entry to a partial line in its pipe | fixed |
-| [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed for files; open for a reused pipe |
+| [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed, with a documented limit |
 | [FE-32](FE-32.md) | The geofence example raises a false `left` when the newest sibling expires | fixed |
 | [FE-33](FE-33.md) | A cursor expires when a former replica becomes absent, although no write is lost | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
@@ -362,7 +362,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [ME-88](ME-88.md) | A peer that returns stops quorum reads while one other replica is down | open |
 | [ME-89](ME-89.md) | A peer's old disk resets a healthy replica, and can raise a false `DATA_LOSS` | the false `DATA_LOSS` is redefined; the needless catch-up is open |
 | [ME-90](ME-90.md) | A readmission discards an erased replica's completed sync, and its catch-up stalls | fixed |
-| [ME-91](ME-91.md) | A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS` | open |
+| [ME-91](ME-91.md) | A disk that is erased during a ring change raises `POSSIBLE_DATA_LOSS` | fixed |
 | [CL-1](CL-1.md) | The Java client reported `SUPERSEDED` for a write whose context deleted a value | fixed |
 | [CL-2](CL-2.md) | The Java client moves to another cluster through one reused address | fixed |
 | [CL-3](CL-3.md) | A replaced process counts as the second copy of a direct write | fixed |

@@ -25,3 +25,6 @@ Every disk and clock is equal, and a TTL of a minute has ended in the first only
 This supersedes the remainders and expected failures above; see [copy-age.md](../copy-age.md).
 
 This is a limit, by the proof above. Its test is `backwardStepShowsAValueThatOnlyAnOutageHadHidden`.
+
+**Fixed for values since the clock's last jump.** [The stamp clock is a measured age](../cluster-clock.md#the-stamp-clock-as-a-measured-age) until it jumps. The two expected failures of `DowntimeTest` pass, and `backwardStepProlongsNoValueWhileAMemberIsDown` is new.
+An older value stays a limit: an outage and a backward step leave the same state as fast wall clocks at a reboot and their correction.

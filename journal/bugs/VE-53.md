@@ -1,6 +1,6 @@
 # VE-53: An expired hint removed a later write that got `OK`
 
-Status: fixed, except as the [known issues](../../docs/known-issues.md) state
+Status: fixed, with a documented limit
 
 **Found by** the promise check, and accepted in [VE-50](VE-50.md). The independent versions tester (a model) showed it on 0.4.0.
 
@@ -46,3 +46,5 @@ That hides an acknowledged value in the second history. A refusal by the replica
 `KeyOracle` let a marker remove a value at any time after a fault, and now only within its period. The promise check's `--partition` is deleted. Without the fix, seed 800000003 of `LONG_OUTAGES` failed.
 
 **With [one cluster clock](../cluster-clock.md).** The lag needs slow wall clocks at the reboot, or a pause by a hypervisor. A retry after its period is a new write by the contract, which is no fix.
+
+The sibling is a limit. By reasoning, the two histories above still leave equal states, although their test went with the recorded lags. With `ttl.count_downtime=false` they need no wrong clock: the fallbacks are down for 60 s either before the write or after it, and only wall time differs, which that setting distrusts.

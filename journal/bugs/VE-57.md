@@ -21,3 +21,17 @@ With a sixth it had 1 and 0, at a load average of about 100, so its case is stil
 **Tests.** `SlowDotQuorumTest` now has delays of up to 200 and 300 ms, from their onset.
 
 **Cost.** Each such write adds a metadata entry to its key, until a context or the collection removes it.
+
+## A slow holder beside failed disks
+
+A node with a full, failing or stalled disk redeems tokens, so it counted as a spare and the slow holder stayed out for as long as the faults lasted. Each token response now says whether its disk takes writes, and only such nodes count as spares.
+`OmittedWitnessTest` failed for all three disk conditions without that. A response has one more byte.
+
+The disks can still fail after the selection. No exact fix keeps the other promises:
+
+| Option | What it breaks |
+|---|---|
+| Count the copy of the node that was left out | The dot is reused if the coordinator and the witnesses resume from snapshots, although that node keeps the write. |
+| Give the write a second dot | A context that saw the first copy does not replace the second. |
+| Always wait for the slow node | A write waits for one sick node. |
+| A single dot whenever a holder is left out | A key has 8 of them in a period, so it helps only idle keys. |

@@ -1,6 +1,6 @@
 # VE-83: Two nodes that return together make quorum reads show expired values again
 
-Status: documented limit
+Status: open
 
 **Found by** an independent tester of the clocks (a model), on real processes, from a lead in random reboots. 0.4.0 has it too.
 
@@ -19,3 +19,6 @@ Skipping the lag at the jump was rejected by reasoning. The clock would then lea
 **Cost.** None. No format changes.
 
 **With [one cluster clock](../cluster-clock.md).** It is back, as a cost of the contract. The values are unconfirmed, and a replica that was down has a younger copy. Quorum reads showed 11 of 50 values with a TTL of 15 s until 38 s after their writes, although `STALE` reads had hidden them.
+
+It is an open bug and no limit: the node that kept running has the older copy, and 0.4.1 used that. The replica fetches no age for a version that it already holds.
+Hiding an unconfirmed value by both clocks unless a lag is known was rejected by reasoning. A slow wall clock that is corrected during a reboot then looks like an outage, and hides a live value. Only the deleted timelines told the two apart.

@@ -1,6 +1,6 @@
 # VE-86: A returning pair that takes a write makes reads show expired values again
 
-Status: documented limit
+Status: open
 
 **Found by** an independent tester (a model), by reading the fix of [VE-80](VE-80.md). The simulator and real processes confirmed it. It was not run on 0.4.0.
 
