@@ -326,7 +326,8 @@ public final class ClusterMonotonicClock {
   /** An unconfirmed wall clock confirms no expiry. */
   public ReadTime getReadTime() {
     long wallMs = wallClock.getExpiryCutoffMillis();
-    return new ReadTime(wallMs, getMillis(), /* assumedDowntimeMs= */ 0, lastSkip.stampMs(), legacyExpiry);
+    return new ReadTime(
+        wallMs, getMillis(), /* assumedDowntimeMs= */ 0, lastSkip.stampMs(), legacyExpiry);
   }
 
   /**
@@ -341,14 +342,24 @@ public final class ClusterMonotonicClock {
             ? isStopped && countsDowntime
             : isStopped || hasSteppedForward || !isStarted();
     return new ReadTime(
-        wallMs, stampMs, assumesDowntime ? estimateMillis() - stampMs : 0, lastSkip.stampMs(), legacyExpiry);
+        wallMs,
+        stampMs,
+        assumesDowntime ? estimateMillis() - stampMs : 0,
+        lastSkip.stampMs(),
+        legacyExpiry);
   }
 
   public StampState getState() {
     wallClock.detectStep();
     long estimateMs = isStopped ? (countsDowntime ? estimateMillis() : getMillis()) : 0;
     return new StampState(
-        getMillis(), getMeasuredMillis(), horizonMs, horizonFloorMs, lastSkip.stampMs(), estimateMs, isConfirmed);
+        getMillis(),
+        getMeasuredMillis(),
+        horizonMs,
+        horizonFloorMs,
+        lastSkip.stampMs(),
+        estimateMs,
+        isConfirmed);
   }
 
   /** Returns whether this node may acknowledge a write, and adopts the write's horizon if so. */

@@ -50,7 +50,20 @@ public record SavedClock(
 
   public static final SavedClock NOT_STARTED =
       new SavedClock(
-          0, 0, 0, 0, 0, new ClockSkip(0, 0), false, false, null, AgeSnapshot.EMPTY, 0, 0, LegacyExpiry.NONE, null);
+          0,
+          0,
+          0,
+          0,
+          0,
+          new ClockSkip(0, 0),
+          false,
+          false,
+          null,
+          AgeSnapshot.EMPTY,
+          0,
+          0,
+          LegacyExpiry.NONE,
+          null);
 
   /**
    * Below the 5 s for which a rebooted replica counts for no read. The clock has then passed its
@@ -62,7 +75,9 @@ public record SavedClock(
   private static final long MAX_UNSAVED_MS = 15_000;
 
   boolean isPlausible() {
-    return new StampState(stampMs, measuredMs, horizonMs, horizonFloorMs, lastSkip.stampMs(), 0, false).isPlausible();
+    return new StampState(
+            stampMs, measuredMs, horizonMs, horizonFloorMs, lastSkip.stampMs(), 0, false)
+        .isPlausible();
   }
 
   /**

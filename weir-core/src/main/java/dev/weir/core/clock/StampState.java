@@ -33,7 +33,8 @@ public record StampState(
                   .writeLong(state.measuredMs)
                   .writeLong(state.horizonMs)
                   .writeLong(state.horizonFloorMs)
-.writeLong(state.lastSkipMs).writeLong(state.estimateMs)
+                  .writeLong(state.lastSkipMs)
+                  .writeLong(state.estimateMs)
                   .writeBoolean(state.isConfirmed),
           input ->
               new StampState(
@@ -42,7 +43,8 @@ public record StampState(
                   input.readLong(),
                   input.readLong(),
                   input.readLong(),
-                  input.readLong(), input.readBoolean()));
+                  input.readLong(),
+                  input.readBoolean()));
 
   /** In the year 2248. */
   static final long MAX_STAMP_MS = (1L << 43) - 2;
@@ -50,7 +52,13 @@ public record StampState(
   /** Returns the state from which a cluster's first clock starts. */
   public static StampState createInitial(long stampMs, long horizonMs) {
     return new StampState(
-        stampMs, /* measuredMs= */ stampMs, horizonMs, horizonMs, /* lastSkipMs= */ stampMs, /* estimateMs= */ 0, false);
+        stampMs,
+        /* measuredMs= */ stampMs,
+        horizonMs,
+        horizonMs,
+        /* lastSkipMs= */ stampMs,
+        /* estimateMs= */ 0,
+        false);
   }
 
   /** Returns whether the node has not counted the time of its reboot or suspension yet. */

@@ -160,15 +160,16 @@ public final class WriterCoverage implements Coverage {
 
   /**
    * An entry takes with it the lower entries without a version. Each may come from a write that it
-   * superseded here, and that the replicas with the floor have acknowledged. The entry of a
-   * restart that followed its period stays.
+   * superseded here, and that the replicas with the floor have acknowledged. The entry of a restart
+   * that followed its period stays.
    */
   @Override
   public @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld) {
     long floorMs = floors.getLimitMs(actor());
     Predicate<WriterEntry> isDropped = entry -> entry.timestampMs() < floorMs;
     return removeEntries(
-        isDropped, dot -> isHeld.test(dot) || !maySupersede(isDropped, entries.get(findIndex(dot))));
+        isDropped,
+        dot -> isHeld.test(dot) || !maySupersede(isDropped, entries.get(findIndex(dot))));
   }
 
   /** Returns whether {@code lower} may lack its version only because of a selected entry. */

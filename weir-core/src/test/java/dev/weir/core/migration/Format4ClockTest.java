@@ -126,7 +126,8 @@ class Format4ClockTest {
 
   /** Returns how far the blob's records move the expiry stamp of {@code version}. */
   private long getShiftMs(Version version, boolean countsDowntime) {
-    var time = new ReadTime(0, 0, 0, ReadTime.UNKNOWN_SKIP, decodeBlob(countsDowntime).legacyExpiry());
+    var time =
+        new ReadTime(0, 0, 0, ReadTime.UNKNOWN_SKIP, decodeBlob(countsDowntime).legacyExpiry());
     return time.getExpiryStampMs(version) - version.getExpiryStampMs();
   }
 

@@ -95,7 +95,8 @@ class ErasedDiskTest {
     return cluster.callNode(host, node -> node.getAdmin().getClusterStatus()).health();
   }
 
-  private static void checkEachNode(Duration eraseDelay, BiConsumer<SimulatedCluster, SimulatedHost> diskFault) {
+  private static void checkEachNode(
+      Duration eraseDelay, BiConsumer<SimulatedCluster, SimulatedHost> diskFault) {
     for (int nodeIndex = NODE_COUNT - 1; nodeIndex >= 0; nodeIndex--) {
       SimulatedCluster cluster =
           SimulatedCluster.builder()
@@ -104,7 +105,8 @@ class ErasedDiskTest {
               .partitionCount(16)
               .build();
       cluster.runFor(Duration.ofSeconds(5));
-      IntStream.range(0, 100).forEach(it -> cluster.writeValue(cluster.getHost(0), "key-" + it, "1"));
+      IntStream.range(0, 100)
+          .forEach(it -> cluster.writeValue(cluster.getHost(0), "key-" + it, "1"));
       SimulatedHost added = cluster.addHost();
       cluster.runFor(Duration.ofSeconds(3));
       cluster.callNode(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.sim.SimulatedHost;
-import dev.weir.sim.version.SingleKeyScenario;
 import dev.weir.sim.disk.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,11 +25,13 @@ class OmittedWitnessTest extends SingleKeyScenario {
 
   @ParameterizedTest
   @EnumSource(names = {"FULL", "FAILING", "STALLED"})
-  void writeUsesTheSlowHolderOnceTheOthersKnowThatTheirDisksFail(SimulatedDisk.Condition condition) {
+  void writeUsesTheSlowHolderOnceTheOthersKnowThatTheirDisksFail(
+      SimulatedDisk.Condition condition) {
     failDisks(condition);
     fixture.runSeconds(1.5);
 
-    assertThat(writeKey(first, null, 0, "value", null, 0).getResult()).isEqualTo(WriteOutcome.HINTED);
+    assertThat(writeKey(first, null, 0, "value", null, 0).getResult())
+        .isEqualTo(WriteOutcome.HINTED);
   }
 
   @Test

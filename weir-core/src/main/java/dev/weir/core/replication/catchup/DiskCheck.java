@@ -126,7 +126,8 @@ final class DiskCheck {
   private void checkLocalEvidence() {
     LogPosition lostPosition = lineage.lostPosition();
     if (lostPosition != null && !positions.hasRecordedLoss(lostPosition)) {
-      reportRollback(new Rollback(/* peer= */ null, /* isUndated= */ false, /* isErasedProcess= */ false));
+      reportRollback(
+          new Rollback(/* peer= */ null, /* isUndated= */ false, /* isErasedProcess= */ false));
       recordLostPositions(List.of(lostPosition));
     }
   }
@@ -300,12 +301,13 @@ final class DiskCheck {
             .rpc()
             .call(peer, PositionRegistry.REPORT, report, REPORT_TIMEOUT_MS)
             .whenComplete((reply, failure) -> pendingPeers.remove(peer))
-            .thenAccept(reply -> {
- handleReply(peer, reply, sentNanos);
- if (wasSynced && reply.ownRecovered() != null) {
-   survivals.recordAnswer(peer, reply.time().incarnation(), reply.ownRecovered());
- }
-}));
+            .thenAccept(
+                reply -> {
+                  handleReply(peer, reply, sentNanos);
+                  if (wasSynced && reply.ownRecovered() != null) {
+                    survivals.recordAnswer(peer, reply.time().incarnation(), reply.ownRecovered());
+                  }
+                }));
   }
 
   private void handleReply(NodeId peer, Reply reply, long sentNanos) {
@@ -391,7 +393,8 @@ final class DiskCheck {
   private boolean showsErasedProcess(Reply firstReply) {
     return hasStartedEmpty()
         && !positions.lostPositions().isEmpty()
-        && Stream.concat(firstReply.listOtherPositions().stream(), firstReply.predecessors().stream())
+        && Stream.concat(
+                firstReply.listOtherPositions().stream(), firstReply.predecessors().stream())
             .noneMatch(positions::hasProcess);
   }
 

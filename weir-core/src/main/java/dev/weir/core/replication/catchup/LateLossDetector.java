@@ -38,8 +38,8 @@ final class LateLossDetector {
   private List<NodeId> lastPeers = List.of();
 
   /**
-   * @param wasChecked see {@link DiskCheck#wasChecked}. Without the blob, such a directory is one of
-   *     release 0.4.1. Any other has stopped before its first blobs were durable.
+   * @param wasChecked see {@link DiskCheck#wasChecked}. Without the blob, such a directory is one
+   *     of release 0.4.1. Any other has stopped before its first blobs were durable.
    */
   LateLossDetector(RepairContext context, LossRecords records, boolean wasChecked) {
     this.context = context;

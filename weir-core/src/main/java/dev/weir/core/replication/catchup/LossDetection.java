@@ -87,7 +87,9 @@ public final class LossDetection {
   public Map<NodeId, List<LogPosition>> listSourcePositions(LogPosition lostPosition) {
     Map<NodeId, List<LogPosition>> positions = new TreeMap<>();
     if (diskCheck.getPositions().hasProcess(lostPosition)) {
-      context.getPeers().forEach(it -> positions.put(it, survivals.listPositions(it, lostPosition)));
+      context
+          .getPeers()
+          .forEach(it -> positions.put(it, survivals.listPositions(it, lostPosition)));
     }
     return positions;
   }

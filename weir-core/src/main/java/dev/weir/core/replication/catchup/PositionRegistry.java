@@ -175,7 +175,9 @@ final class PositionRegistry {
                     view == null ? 0 : view.getEpoch(),
                     exclusiveNanos,
                     known.positions(),
- context.stamps().getSuspensionCount() == 0 ? context.store().getRecoveredPosition() : null));
+                    context.stamps().getSuspensionCount() == 0
+                        ? context.store().getRecoveredPosition()
+                        : null));
   }
 
   private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {

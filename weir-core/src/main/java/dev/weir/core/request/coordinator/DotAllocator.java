@@ -84,7 +84,7 @@ final class DotAllocator {
     boolean suitsWitnesses(DotQuorum selected) {
       return selected.sessions().containsAll(pendingSessions)
           && (witnesses.nodes().containsAll(selected.nodes())
-              || witnesses.sessions().stream().allMatch(TokenSession::canStore));
+              || witnesses.nodes().stream().allMatch(selector::canStore));
     }
 
     /** The process that this one resumed from may have stored the dot, so no write may cover it. */
@@ -141,14 +141,11 @@ final class DotAllocator {
     }
   }
 
-  /**
-   * Gives a waiting write a dot, unless it has one that suits the present witnesses.
-   */
+  /** Gives a waiting write a dot, unless it has one that suits the present witnesses. */
   void advanceWrite(WriteOperation write) {
     DotQuorum witnesses = waitingWrites.containsKey(write) ? findWitnesses(write) : null;
     Candidate previous = waitingWrites.get(write);
-    if (witnesses == null
-        || (previous != null && previous.suitsWitnesses(witnesses))) {
+    if (witnesses == null || (previous != null && previous.suitsWitnesses(witnesses))) {
       return;
     }
     KeyState delta =

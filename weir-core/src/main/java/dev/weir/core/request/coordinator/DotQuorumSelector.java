@@ -93,10 +93,8 @@ final class DotQuorumSelector {
     return node.equals(selfId) || getSession(node).isOpen();
   }
 
-  private boolean canStore(NodeId node) {
-    return node.equals(selfId)
-        ? localDisk.canStore()
-        : getSession(node).canStore();
+  boolean canStore(NodeId node) {
+    return node.equals(selfId) ? localDisk.canStore() : getSession(node).canStore();
   }
 
   private List<NodeId> filterUsable(List<NodeId> nodes) {

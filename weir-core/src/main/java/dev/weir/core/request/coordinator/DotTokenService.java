@@ -49,8 +49,14 @@ final class DotTokenService {
                   output
                       .writeBoolean(response.isRedeemed())
                       .writeLong(response.nextToken())
-                      .writeLong(response.batchDigest()).writeBoolean(response.canStore()),
-              input -> new Response(input.readBoolean(), input.readLong(), input.readLong(), input.readBoolean())));
+                      .writeLong(response.batchDigest())
+                      .writeBoolean(response.canStore()),
+              input ->
+                  new Response(
+                      input.readBoolean(),
+                      input.readLong(),
+                      input.readLong(),
+                      input.readBoolean())));
 
   /** A member holds a few tokens at most. The others were never used, or their holder stopped. */
   private static final int MAX_TOKEN_COUNT = 8_192;
@@ -83,5 +89,4 @@ final class DotTokenService {
     }
     return new Response(isRedeemed, nextToken, request.batchDigest(), disk.canStore());
   }
-
 }

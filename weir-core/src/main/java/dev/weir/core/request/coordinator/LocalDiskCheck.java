@@ -30,7 +30,8 @@ final class LocalDiskCheck {
       StoreStatus status = context.store().getStatus();
       canStore =
           status.error() == null
-              && MILLISECONDS.toNanos(status.oldestPendingSyncMs()) < Dispatcher.MAX_HEDGE_DELAY_NANOS;
+              && MILLISECONDS.toNanos(status.oldestPendingSyncMs())
+                  < Dispatcher.MAX_HEDGE_DELAY_NANOS;
     }
     return canStore;
   }

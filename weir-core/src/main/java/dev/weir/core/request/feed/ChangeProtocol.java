@@ -56,7 +56,8 @@ final class ChangeProtocol {
       return coversPosition(sourcePositions, peer, position);
     }
 
-    private static boolean coversPosition(List<PeerPosition> known, NodeId peer, LogPosition position) {
+    private static boolean coversPosition(
+        List<PeerPosition> known, NodeId peer, LogPosition position) {
       return known.stream()
           .anyMatch(it -> it.peer().equals(peer) && it.position().coversPosition(position));
     }
@@ -142,14 +143,15 @@ final class ChangeProtocol {
             CursorLogPosition.POSITION_CODEC.encode(history.durablePosition(), output);
             output.writeBoolean(history.refusesWrites());
             PEER_POSITIONS_CODEC.encode(history.peerPositions(), output);
-PEER_POSITIONS_CODEC.encode(history.sourcePositions(), output);
+            PEER_POSITIONS_CODEC.encode(history.sourcePositions(), output);
           },
           input ->
               new History(
                   Wire.readEnum(input, PositionStatus.values()),
                   CursorLogPosition.POSITION_CODEC.decode(input),
                   input.readBoolean(),
-                  PEER_POSITIONS_CODEC.decode(input), PEER_POSITIONS_CODEC.decode(input)));
+                  PEER_POSITIONS_CODEC.decode(input),
+                  PEER_POSITIONS_CODEC.decode(input)));
 
   private static final Codec<List<Key>> KEYS_CODEC = Codec.listOf(Key.CODEC);
   private static final Codec<List<KeyState>> STATES_CODEC =

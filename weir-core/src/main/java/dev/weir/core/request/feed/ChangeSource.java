@@ -78,7 +78,7 @@ public final class ChangeSource {
       IntFunction<List<LossPeriod>> lossPeriods,
       PositionCheck positionCheck,
       Supplier<Map<NodeId, List<LogPosition>>> peerPositions,
- Function<LogPosition, Map<NodeId, List<LogPosition>>> sourcePositions) {
+      Function<LogPosition, Map<NodeId, List<LogPosition>>> sourcePositions) {
     this.sourcePositions = sourcePositions;
     this.peerPositions = peerPositions;
     this.positionCheck = positionCheck;
@@ -168,14 +168,15 @@ public final class ChangeSource {
         context.store().getDurablePosition(),
         disk != null && (disk.error() != null || disk.diskLow()),
         includesPeers ? listPositions(peerPositions.get()) : List.of(),
- status == PositionStatus.UNDETECTED ? listPositions(sourcePositions.apply(position)) : List.of());
+        status == PositionStatus.UNDETECTED
+            ? listPositions(sourcePositions.apply(position))
+            : List.of());
   }
 
   private static List<PeerPosition> listPositions(Map<NodeId, List<LogPosition>> positionsByPeer) {
     List<PeerPosition> result = new ArrayList<>();
-    positionsByPeer
-        .forEach(
-            (peer, positions) -> positions.forEach(it -> result.add(new PeerPosition(peer, it))));
+    positionsByPeer.forEach(
+        (peer, positions) -> positions.forEach(it -> result.add(new PeerPosition(peer, it))));
     return result;
   }
 
