@@ -22,7 +22,7 @@ public final class Writes {
   static final long RETENTION_MS = 12 * 60_000;
 
   /** The values of writers with this prefix are compressible. */
-  static final String VEHICLE_PREFIX = "vehicle/";
+  public static final String VEHICLE_PREFIX = "vehicle/";
 
   private static final ValueCompressor COMPRESSOR =
       ValueCompressor.trainCompressor(

@@ -62,6 +62,12 @@ public final class DiskSpace {
   /** The most that the cleaner must copy before it frees a segment. The floors are multiples. */
   private long unitBytes;
 
+  /**
+   * By how much the log's compressed values would exceed their segments once they are copied. New
+   * values leave that room, so a delete frees space even while its segment cannot be cleaned.
+   */
+  private long expansionBytes;
+
   private long runningCompactionBytes;
   private long unwrittenMergeBytes;
   private LongSupplier unwrittenFlushBytes = () -> 0;
@@ -84,7 +90,7 @@ public final class DiskSpace {
                 Math.min(maxSegmentBytes, resources.reservedBytes))
             / 8;
     chargedBytes = getUnwrittenBytes();
-    unitBytes = computeUnitBytes();
+    measureSegments();
     measurement =
         measureDisk(index.cache.getDurableGeneration(), resources.database.getIngestedBytes());
   }
@@ -121,9 +127,9 @@ public final class DiskSpace {
       case DELETION ->
           getFloorBytes(SpaceUse.CLEANING) + Math.max(0, unitBytes * 3 / 2 - extraDeletionBytes);
       case METADATA -> getIndexRewriteBytes() + getReservedBytes() * 3 / 4;
-      case CATCH_UP_VALUE -> getIndexRewriteBytes() + getReservedBytes() * 13 / 16;
-      case CLIENT_VALUE -> getIndexRewriteBytes() + getReservedBytes();
-      case BACKGROUND_VALUE -> getIndexRewriteBytes() + 2 * getReservedBytes();
+      case CATCH_UP_VALUE -> getIndexRewriteBytes() + expansionBytes + getReservedBytes() * 13 / 16;
+      case CLIENT_VALUE -> getIndexRewriteBytes() + expansionBytes + getReservedBytes();
+      case BACKGROUND_VALUE -> getIndexRewriteBytes() + expansionBytes + 2 * getReservedBytes();
     };
   }
 
@@ -285,11 +291,15 @@ public final class DiskSpace {
     return log.getAppendedBytes() - resources.logWriter.getSubmittedBytes();
   }
 
-  private long computeUnitBytes() {
-    return resources.segments.listSegments().stream()
-        // The cleaner skips a segment whose decompressed values exceed its file.
-        .mapToLong(segment -> Math.min(segment.liveBytes(), segment.fileBytes()))
-        .reduce(minUnitBytes, Math::max);
+  private void measureSegments() {
+    unitBytes = minUnitBytes;
+    expansionBytes = 0;
+    for (Segment segment : resources.segments.listSegments()) {
+      // The cleaner skips a segment whose copy would exceed its file.
+      unitBytes = Math.max(unitBytes, Math.min(segment.liveBytes(), segment.fileBytes()));
+      expansionBytes += Math.max(0, segment.liveBytes() - segment.fileBytes());
+    }
+    expansionBytes *= resources.diskNodeCount;
   }
 
   private Measurement measureDisk(long durableGeneration, long ingestedBytes) throws IOException {
@@ -317,7 +327,7 @@ public final class DiskSpace {
     if (!refresh.isDone()) {
       return;
     }
-    unitBytes = computeUnitBytes();
+    measureSegments();
     chargedSinceRefreshBytes = 0;
     long unwrittenBytes = getUnwrittenBytes();
     long loggedBytes = getSyncedLogBytes() - refreshedLogBytes;

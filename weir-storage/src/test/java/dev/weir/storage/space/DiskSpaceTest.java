@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.Origin;
+import dev.weir.core.version.Dot;
 import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.core.version.VersionVector;
@@ -102,6 +103,43 @@ class DiskSpaceTest extends StoreTestBase {
     assertThat(isAccepted(0, DELETE, Origin.CLIENT)).as("retry").isTrue();
     assertThat(isAccepted(1, DELETE, Origin.HINT)).isTrue();
     assertThat(isAccepted(2, DELETE, Origin.REPAIR)).isTrue();
+  }
+
+  private static KeyState createCompressedPut(int keyNumber) {
+    return Writes.createPut(
+        Writes.createDot(Writes.VEHICLE_PREFIX + keyNumber, 1),
+        Writes.START_MS,
+        Version.NEVER_EXPIRES,
+        16_000);
+  }
+
+  /** The remaining values would take more than their segments, so the cleaner cannot free these. */
+  @Test
+  void resumesAfterAQuarterOfItsCompressedValuesIsDeleted() {
+    int keyCount = 0;
+    for (int refusalCount = 0; refusalCount < 3; ) {
+      if (isAccepted(keyCount, createCompressedPut(keyCount), Origin.CLIENT)) {
+        keyCount++;
+      } else {
+        refusalCount++;
+        fixture.writeCheckpoint();
+        measureDisk(2);
+      }
+    }
+
+    for (int number = 0; number < keyCount; number += 4) {
+      Dot dot = Writes.createDot(Writes.VEHICLE_PREFIX + number, 2);
+      KeyState delete = Writes.createDelete(dot, Writes.START_MS + 2, VersionVector.EMPTY);
+      assertThat(isAccepted(number, delete, Origin.CLIENT)).isTrue();
+    }
+    fixture.runMaintenance();
+    fixture.writeCheckpoint();
+    measureDisk(2);
+
+    for (int number = keyCount; number < keyCount + keyCount / 10; number++) {
+      assertThat(isAccepted(number, createCompressedPut(number), Origin.CLIENT)).isTrue();
+      measureDisk(1);
+    }
   }
 
   @Test
