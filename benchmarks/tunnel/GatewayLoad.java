@@ -9,8 +9,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.*;
 
 /**
- * The open-loop traffic of one gateway, from a client with default settings. It prints "start" after
- * the warm-up, and then one line of figures. Arguments: SEED WRITES_PER_S WARMUP_S DURATION_S.
+ * The open-loop traffic of one gateway, from a client with default settings. It prints "start"
+ * after the warm-up, and then one line of figures. Arguments: SEED WRITES_PER_S WARMUP_S
+ * DURATION_S.
  */
 public final class GatewayLoad {
   static final int VEHICLE_COUNT = 200_000;
@@ -37,7 +38,8 @@ public final class GatewayLoad {
   static void recordResult(CompletableFuture<?> result, Histogram histogram, long scheduledNanos) {
     result.whenComplete(
         (unused, failure) ->
-            histogram.recordValue(failure == null ? (System.nanoTime() - scheduledNanos) / 1000 : FAILURE_MICROS));
+            histogram.recordValue(
+                failure == null ? (System.nanoTime() - scheduledNanos) / 1000 : FAILURE_MICROS));
   }
 
   void sendRequests(long writeIndex, long scheduledNanos) {
@@ -49,7 +51,8 @@ public final class GatewayLoad {
     byte[] value = payload.createValue(vehicleId, vehicleId, writeIndex);
     recordResult(client.put(createKey(vehicleId), value, options), writeMicros, scheduledNanos);
     if (writeIndex % (BATCH_KEY_COUNT * WRITES_PER_READ) == 0) {
-      List<byte[]> keys = random.ints(BATCH_KEY_COUNT, 0, VEHICLE_COUNT).mapToObj(GatewayLoad::createKey).toList();
+      List<byte[]> keys =
+          random.ints(BATCH_KEY_COUNT, 0, VEHICLE_COUNT).mapToObj(GatewayLoad::createKey).toList();
       var reads = client.multiGet(keys).toArray(CompletableFuture<?>[]::new);
       recordResult(CompletableFuture.allOf(reads), readMicros, scheduledNanos);
     }
@@ -77,7 +80,8 @@ public final class GatewayLoad {
   public static void main(String[] arguments) {
     int writesPerSecond = Integer.parseInt(arguments[1]);
     int seconds = Integer.parseInt(arguments[3]);
-    try (WeirClient client = WeirClient.builder().seeds(arguments[0]).eventLoopThreadCount(1).build()) {
+    try (WeirClient client =
+        WeirClient.builder().seeds(arguments[0]).eventLoopThreadCount(1).build()) {
       var load = new GatewayLoad(client);
       load.runPhase(writesPerSecond, Integer.parseInt(arguments[2]));
       System.out.println("start");

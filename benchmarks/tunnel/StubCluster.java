@@ -88,7 +88,9 @@ public final class StubCluster {
     static void sendAt(ChannelHandlerContext context, ByteBuf output, double timeMs) {
       if (output.isReadable()) {
         long delayNanos = (long) ((timeMs - getMillis()) * 1e6);
-        context.executor().schedule(() -> context.writeAndFlush(output), delayNanos, TimeUnit.NANOSECONDS);
+        context
+            .executor()
+            .schedule(() -> context.writeAndFlush(output), delayNanos, TimeUnit.NANOSECONDS);
       } else {
         output.release();
       }
@@ -113,7 +115,8 @@ public final class StubCluster {
         }
         case "DIRECT.CLOCK" -> {
           String time = ":" + System.currentTimeMillis() + "\r\n";
-          output.writeCharSequence("*6\r\n:" + node.hashCode() + "\r\n" + time.repeat(3) + ":0\r\n:0\r\n", UTF_8);
+          output.writeCharSequence(
+              "*6\r\n:" + node.hashCode() + "\r\n" + time.repeat(3) + ":0\r\n:0\r\n", UTF_8);
         }
         case "KV.GET" -> writeReadResult(output);
         case "INFO" -> RespWriter.writeBulkString(output, ClusterFingerprint.INFO_FIELD + ":stub");
