@@ -16,16 +16,19 @@
     <module>weir-storage</module>
     <module>weir-server</module>
     <module>weir-client</module>
+    <module>weir-kafka</module>
     <module>weir-bench</module>
     <module>weir-indexer</module>
     <module>weir-sim</module>
     <module>weir-cli</module>
+    <module>weir-kafka-tests</module>
     <module>weir-ycsb</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <!-- One test JVM per 4 cores, and at least one. -->
     <forkCount>0.25C</forkCount>
     <!-- The optimizing compiler would more than double the CPU time of a short test JVM. -->

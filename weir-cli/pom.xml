@@ -161,6 +161,15 @@
           <name>!quick</name>
         </property>
       </activation>
+      <dependencies>
+        <dependency>
+          <!-- Only so that the plugin directory is built before the tarball. -->
+          <groupId>dev.weir</groupId>
+          <artifactId>weir-kafka</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -48,7 +48,21 @@
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>
-    <!-- A Maven repository with the client. -->
+    <fileSet>
+      <directory>../weir-kafka/target/plugins</directory>
+      <outputDirectory>plugins</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
+    </fileSet>
+    <!-- A Maven repository with the client and the partitioner. -->
+    <fileSet>
+      <directory>../weir-kafka/target</directory>
+      <outputDirectory>maven/dev/weir/weir-kafka/${project.version}</outputDirectory>
+      <includes>
+        <include>weir-kafka-${project.version}*</include>
+      </includes>
+      <fileMode>0644</fileMode>
+    </fileSet>
     <fileSet>
       <directory>../weir-client/target</directory>
       <outputDirectory>maven/dev/weir/weir-client/${project.version}</outputDirectory>

@@ -41,7 +41,7 @@ class ReleaseIT {
         set -e
         tar -xzf target/weir-*.tar.gz -C "$1" --strip-components=1
         cd "$1"
-        ls LICENSE docs/runbook.md deploy/weir.service
+        ls LICENSE docs/runbook.md deploy/weir.service plugins/weir-kafka/weir-kafka-*.jar
         bin/weir cluster start --small --partitions 16 --base-port $0 --dir cluster
         """,
         Integer.toString(port),

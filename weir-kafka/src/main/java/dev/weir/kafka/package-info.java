@@ -1,0 +1,2 @@
+/** A Kafka Connect sink, and a partitioner for its producers (docs/kafka.md). */
+package dev.weir.kafka;
