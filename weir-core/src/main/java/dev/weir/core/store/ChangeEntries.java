@@ -100,6 +100,11 @@ public final class ChangeEntries {
     return content.getLong(entryOffset + 8);
   }
 
+  /** Returns false only if {@code glob} does not match the key. It takes constant time. */
+  public boolean mayMatch(Glob glob) {
+    return nextOffset == entryOffset + HEADER_BYTES || glob.acceptsLastByte(content.get(nextOffset - 1));
+  }
+
   public byte[] copyKey() {
     return Arrays.copyOfRange(content.array(), entryOffset + HEADER_BYTES, nextOffset);
   }

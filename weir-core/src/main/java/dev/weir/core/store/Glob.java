@@ -67,6 +67,17 @@ public final class Glob {
     return pattern;
   }
 
+  /**
+   * Returns false if no input that ends with {@code lastByte} matches. It tells the history of a
+   * vehicle from its status without reading the prefix that they share.
+   */
+  public boolean acceptsLastByte(byte lastByte) {
+    int lastState = finalState - 1;
+    return (loopingStates[finalState / Long.SIZE] & (1L << finalState)) != 0
+        || (lastState >= 0
+            && (advancingStates[Byte.toUnsignedInt(lastByte) * wordCount + lastState / Long.SIZE] & (1L << lastState)) != 0);
+  }
+
   public boolean matches(byte[] input) {
     return wordCount == 1 ? matchesWithOneWord(input) : matchesWithManyWords(input);
   }

@@ -41,7 +41,18 @@ class GlobTest {
       assertThat(matches(glob.toString(), input.toString()))
           .as("%s on %s", glob, input)
           .isEqualTo(input.toString().matches(regex.toString()));
+      if (!input.isEmpty() && input.toString().matches(regex.toString())) {
+        byte lastByte = (byte) input.charAt(input.length() - 1);
+        assertThat(new Glob(glob.toString().getBytes(ISO_8859_1)).acceptsLastByte(lastByte))
+            .as("%s on %s", glob, input)
+            .isTrue();
+      }
     }
+  }
+
+  @Test
+  void rejectsAHistoryKeyByItsLastByte() {
+    assertThat(new Glob("vehicle:*:status".getBytes(ISO_8859_1)).acceptsLastByte((byte) '7')).isFalse();
   }
 
   /** A backtracking matcher would not finish. */

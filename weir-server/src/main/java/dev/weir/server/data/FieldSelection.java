@@ -1,5 +1,7 @@
 package dev.weir.server.data;
 
+import java.nio.CharBuffer;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -34,29 +36,52 @@ public final class FieldSelection {
   static final int MAX_LIST_BYTES = 1024;
 
   /** A name of one byte and its separator become a {@link Member} with its map. */
-  private static final int HEAP_BYTES_PER_LIST_BYTE = 160;
+  private static final int HEAP_BYTES_PER_LIST_BYTE = 192;
 
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-
-  /** No number is converted, so none is too long. Colliding names only reset the symbol table. */
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxNumberLength(Limits.MAX_VALUE_BYTES).build())
-          .build();
+  private static final JsonFactory FACTORY = new JsonFactory();
+  private static final int INITIAL_OUTPUT_BYTES = 128;
 
   private static final class Member {
-    final byte[] quotedName;
-    final Map<String, Member> children = new HashMap<>();
+    /** The name as JSON, with its colon. */
+    final byte[] prefix;
+
+    /** By the UTF-8 of their names. */
+    final Map<ByteBuffer, Member> children = new HashMap<>();
+
+    /** Has a bit for the length of each child's name, modulo 64, which spares most lookups. */
+    long lengthBits;
 
     /** Whether a path ends here, which also selects all members below. */
     boolean isSelected;
 
     Member(String name) {
-      quotedName = JsonStringEncoder.getInstance().quoteAsUTF8(name);
+      prefix =
+          ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + "\":").getBytes(UTF_8);
+    }
+
+    Member addChild(String name) {
+      byte[] bytes = name.getBytes(UTF_8);
+      lengthBits |= 1L << bytes.length;
+      return children.computeIfAbsent(ByteBuffer.wrap(bytes), unused -> new Member(name));
+    }
+
+    @Nullable Member findChild(JsonScanner scanner) {
+      if (scanner.hasEscapeInName()) {
+        return children.get(unescapeName(scanner.getRawName()));
+      }
+      return (lengthBits & (1L << scanner.getRawNameLength())) == 0
+          ? null
+          : children.get(scanner.getRawName());
+    }
+
+    /** Returns an empty name, which no member has, if the text is not Unicode. */
+    private static ByteBuffer unescapeName(ByteBuffer rawName) {
+      try (JsonParser parser = FACTORY.createParser("\"" + UTF_8.decode(rawName) + "\"")) {
+        parser.nextToken();
+        return UTF_8.newEncoder().encode(CharBuffer.wrap(parser.getText()));
+      } catch (IOException e) {
+        return ByteBuffer.allocate(0);
+      }
     }
   }
 
@@ -77,7 +102,7 @@ public final class FieldSelection {
           throw new IllegalArgumentException(
               "a name is empty or has a space at an end; expected a list such as a,b.c");
         }
-        member = member.children.computeIfAbsent(name, Member::new);
+        member = member.addChild(name);
       }
       member.isSelected = true;
     }
@@ -119,51 +144,40 @@ public final class FieldSelection {
    * Returns an object with the selected fields that {@code value} has, or null if it is not JSON.
    */
   public byte @Nullable [] projectValue(byte[] value) {
-    int markBytes = BYTE_ORDER_MARK.length;
-    byte[] json =
-        value.length > markBytes
-                && Arrays.equals(value, 0, markBytes, BYTE_ORDER_MARK, 0, markBytes)
-            ? Arrays.copyOfRange(value, markBytes, value.length)
-            : value;
-    ByteBuf output = Unpooled.buffer();
-    try (JsonParser parser = FACTORY.createParser(json)) {
-      JsonToken first = parser.nextToken();
-      output.writeByte('{');
-      if (first == JsonToken.START_OBJECT) {
-        copyMembers(parser, json, root, output);
+    var scanner = new JsonScanner(value);
+    ByteBuf output = Unpooled.buffer(INITIAL_OUTPUT_BYTES).writeByte('{');
+    try {
+      if (scanner.tryEnterObject()) {
+        copyMembers(scanner, root, output);
       } else {
-        parser.skipChildren();
+        scanner.skipValue();
       }
-      output.writeByte('}');
-      // Jackson accepts overlong sequences and encoded surrogates.
-      return first != null && parser.nextToken() == null && ByteBufUtil.isText(output, UTF_8)
-          ? ByteBufUtil.getBytes(output)
-          : null;
-    } catch (IOException e) {
+      scanner.requireEnd();
+    } catch (JsonScanner.SyntaxException e) {
       return null;
     }
+    return ByteBufUtil.getBytes(output.writeByte('}'));
   }
 
   /** Reads to the end of the current object, and returns whether it has a selected field. */
-  private static boolean copyMembers(JsonParser parser, byte[] json, Member parent, ByteBuf output)
-      throws IOException {
+  private static boolean copyMembers(JsonScanner scanner, Member parent, ByteBuf output)
+      throws JsonScanner.SyntaxException {
     boolean hasField = false;
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      Member member = parent.children.get(name);
-      JsonToken token = parser.nextToken();
-      if (member == null || (!member.isSelected && token != JsonToken.START_OBJECT)) {
-        parser.skipChildren();
+    for (boolean isFirst = true; scanner.nextMember(isFirst); isFirst = false) {
+      Member member = parent.findChild(scanner);
+      if (member == null || (!member.isSelected && !scanner.tryEnterObject())) {
+        scanner.skipValue();
         continue;
       }
       int startIndex = output.writerIndex();
       if (hasField) {
         output.writeByte(',');
       }
-      output.writeByte('"').writeBytes(member.quotedName).writeByte('"').writeByte(':');
+      output.writeBytes(member.prefix);
       if (member.isSelected) {
-        copyValue(parser, json, output);
+        scanner.copyValue(output);
         hasField = true;
-      } else if (copyMembers(parser, json, member, output.writeByte('{'))) {
+      } else if (copyMembers(scanner, member, output.writeByte('{'))) {
         output.writeByte('}');
         hasField = true;
       } else {
@@ -171,22 +185,5 @@ public final class FieldSelection {
       }
     }
     return hasField;
-  }
-
-  /** Copies the bytes of the current value, without the whitespace between its tokens. */
-  private static void copyValue(JsonParser parser, byte[] json, ByteBuf output) throws IOException {
-    int index = (int) parser.currentTokenLocation().getByteOffset();
-    parser.skipChildren().finishToken();
-    int endIndex = (int) parser.currentLocation().getByteOffset();
-    for (boolean isInString = false; index < endIndex; index++) {
-      byte next = json[index];
-      if (isInString || next > ' ') {
-        output.writeByte(next);
-      }
-      if (next == '\\') {
-        output.writeByte(json[++index]);
-      }
-      isInString ^= next == '"';
-    }
   }
 }

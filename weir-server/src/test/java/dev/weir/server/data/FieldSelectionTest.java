@@ -1,5 +1,8 @@
 package dev.weir.server.data;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -89,7 +92,7 @@ class FieldSelectionTest {
   }
 
   @Test
-  void equalsTheSelectionFromATreeAndSurvivesDamage() throws IOException {
+  void equalsTheSelectionFromATreeAndAcceptsWhatJacksonAccepts() throws IOException {
     var random = new Random(1);
     for (int round = 0; round < 5_000; round++) {
       ObjectNode document = createObject(random, 3);
@@ -113,9 +116,29 @@ class FieldSelectionTest {
       assertThat(projected).doesNotContain("\n");
       assertThat(JSON.readTree(projected)).as("%s of %s", list, document).isEqualTo(expected);
 
-      value[random.nextInt(value.length)] = (byte) random.nextInt();
-      String damaged = projectValue(list, value);
-      assertThat(damaged == null || JSON.readTree(damaged).isObject()).isTrue();
+      for (int count = 0; count < 10; count++) {
+        byte[] damaged = damageValue(JSON.writeValueAsBytes(document), random);
+        String result = projectValue(list, damaged);
+        assertThat(result != null).as(new String(damaged, UTF_8)).isEqualTo(isJson(damaged));
+        assertThat(result == null || JSON.readTree(result).isObject()).isTrue();
+      }
+    }
+  }
+
+  private static byte[] damageValue(byte[] value, Random random) {
+    String syntax = "{}[]\",:\\ \t-+.0eEu";
+    int index = random.nextInt(value.length);
+    value[index] =
+        (byte) (random.nextBoolean() ? random.nextInt() : syntax.charAt(random.nextInt(syntax.length())));
+    return random.nextInt(10) == 0 ? Arrays.copyOf(value, index) : value;
+  }
+
+  private static boolean isJson(byte[] value) {
+    try {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString();
+      return !JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text).isMissingNode();
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -41,8 +41,11 @@ public final class FileChangeStore implements ChangeBlockStore, AutoCloseable {
   /** A start verifies the last file. */
   private static final long MAX_FILE_BYTES = 4 << 20;
 
-  /** Written blocks that stay in memory, for the consumers that keep up. */
-  private static final int CACHED_BLOCK_COUNT = 8;
+  /**
+   * Written blocks that stay in memory, for the consumers that keep up. They hold about 80,000
+   * entries, so a poll every 200 ms reads no file even during a bulk load.
+   */
+  private static final int CACHED_BLOCK_COUNT = 64;
 
   private static final int MAX_UNWRITTEN_BLOCK_COUNT = 256;
 

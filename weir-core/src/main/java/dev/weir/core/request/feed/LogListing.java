@@ -126,6 +126,7 @@ final class LogListing {
     examinedCount++;
     if (entry.getPartitionIndex() < firstPartitionIndex
         || entry.getPartitionIndex() > lastPartitionIndex
+        || !entry.mayMatch(request.filter().glob())
         || (entry.isFill() && entry.getStampMs() <= request.gapStampMs())
         || (entry.isFillOfSingleWrite() && entry.getStampMs() < request.resolvedMs())) {
       return;
