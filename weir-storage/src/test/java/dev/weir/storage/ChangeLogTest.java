@@ -116,6 +116,7 @@ class ChangeLogTest extends StoreTestBase {
     ChangePosition start = getEndPosition();
     writeKeys(0, 700, Origin.CLIENT);
     fixture.writeCheckpoint();
+    fixture.restart(); // Recent blocks would be read from memory.
     Path file = listFiles(".keys").get(0);
     byte[] bytes = Files.readAllBytes(file);
     bytes[60] ^= 1;

@@ -102,7 +102,8 @@ public final class ChangeEntries {
 
   /** Returns false only if {@code glob} does not match the key. It takes constant time. */
   public boolean mayMatch(Glob glob) {
-    return nextOffset == entryOffset + HEADER_BYTES || glob.acceptsLastByte(content.get(nextOffset - 1));
+    return nextOffset == entryOffset + HEADER_BYTES
+        || glob.acceptsLastByte(content.get(nextOffset - 1));
   }
 
   public byte[] copyKey() {

@@ -75,7 +75,9 @@ public final class Glob {
     int lastState = finalState - 1;
     return (loopingStates[finalState / Long.SIZE] & (1L << finalState)) != 0
         || (lastState >= 0
-            && (advancingStates[Byte.toUnsignedInt(lastByte) * wordCount + lastState / Long.SIZE] & (1L << lastState)) != 0);
+            && (advancingStates[Byte.toUnsignedInt(lastByte) * wordCount + lastState / Long.SIZE]
+                    & (1L << lastState))
+                != 0);
   }
 
   public boolean matches(byte[] input) {

@@ -52,7 +52,8 @@ class GlobTest {
 
   @Test
   void rejectsAHistoryKeyByItsLastByte() {
-    assertThat(new Glob("vehicle:*:status".getBytes(ISO_8859_1)).acceptsLastByte((byte) '7')).isFalse();
+    assertThat(new Glob("vehicle:*:status".getBytes(ISO_8859_1)).acceptsLastByte((byte) '7'))
+        .isFalse();
   }
 
   /** A backtracking matcher would not finish. */

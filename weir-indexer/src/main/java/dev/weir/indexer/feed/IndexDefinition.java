@@ -9,7 +9,6 @@ import dev.weir.server.data.RequestException;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -53,14 +52,19 @@ public record IndexDefinition(
     fieldPaths = fieldPaths.stream().distinct().toList();
     try {
       var unusedGlob = new Glob(glob.getBytes(UTF_8));
-      FieldSelection.parseOption(joinPaths(geoPaths, fieldPaths).getBytes(UTF_8));
+      FieldSelection.parseOption(String.join(",", listPaths(geoPaths, fieldPaths)).getBytes(UTF_8));
     } catch (RequestException | IllegalArgumentException e) {
       throw new IllegalArgumentException("invalid --match, --geo or --field: " + e.getMessage(), e);
     }
   }
 
-  private static String joinPaths(List<String> geoPaths, List<String> fieldPaths) {
-    return Stream.concat(geoPaths.stream(), fieldPaths.stream()).collect(Collectors.joining(","));
+  private static List<String> listPaths(List<String> geoPaths, List<String> fieldPaths) {
+    return Stream.concat(geoPaths.stream(), fieldPaths.stream()).distinct().toList();
+  }
+
+  /** Returns each field that the index needs, once. */
+  List<String> listPaths() {
+    return listPaths(geoPaths, fieldPaths);
   }
 
   ChangeQuery createQuery(int firstSlot, int lastSlot) {
@@ -68,7 +72,7 @@ public record IndexDefinition(
         ChangeQuery.START
             .slots(firstSlot, lastSlot)
             .match(glob)
-            .fields(joinPaths(geoPaths, fieldPaths));
+            .fields(listPaths().toArray(String[]::new));
     return loadsOnlyPersistent ? query.persistent() : query;
   }
 }

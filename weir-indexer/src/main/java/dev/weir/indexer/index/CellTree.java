@@ -6,6 +6,8 @@ import ch.ethz.globis.phtree.PhEntry;
 import ch.ethz.globis.phtree.PhTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class CellTree {
 
   private final PhTree<Tile> tiles = PhTree.create(2);
 
+  /** The same tiles, for updates. A lookup in the tree has a cache miss at each level. */
+  private final Long2ObjectMap<Tile> tilesById = new Long2ObjectOpenHashMap<>();
+
   /** For each row, the next and the previous row of its cell. */
   private int[] links = {};
 
@@ -50,12 +55,17 @@ final class CellTree {
     return y % CELLS_PER_TILE_SIDE * CELLS_PER_TILE_SIDE + x % CELLS_PER_TILE_SIDE;
   }
 
-  void addRow(int row, double longitude, double latitude) {
+  private static long getTileId(double longitude, double latitude) {
     long[] key = getTileKey(longitude, latitude);
-    Tile tile = tiles.get(key);
+    return key[0] << Integer.SIZE | key[1];
+  }
+
+  void addRow(int row, double longitude, double latitude) {
+    Tile tile = tilesById.get(getTileId(longitude, latitude));
     if (tile == null) {
       tile = new Tile();
-      tiles.put(key, tile);
+      tilesById.put(getTileId(longitude, latitude), tile);
+      tiles.put(getTileKey(longitude, latitude), tile);
     }
     tile.rowCount++;
     links = IntArrays.grow(links, 2 * row + 2);
@@ -63,11 +73,11 @@ final class CellTree {
   }
 
   void removeRow(int row, double longitude, double latitude) {
-    long[] key = getTileKey(longitude, latitude);
-    Tile tile = tiles.get(key);
+    Tile tile = tilesById.get(getTileId(longitude, latitude));
     unlinkRow(tile, getCellIndex(toGrid(longitude), toGrid(latitude)), row);
     if (--tile.rowCount == 0) {
-      tiles.remove(key);
+      tilesById.remove(getTileId(longitude, latitude));
+      tiles.remove(getTileKey(longitude, latitude));
     }
   }
 
@@ -76,9 +86,9 @@ final class CellTree {
         && toGrid(latitude) == toGrid(next.latitude())) {
       return;
     }
-    long[] key = getTileKey(longitude, latitude);
-    if (Arrays.equals(key, getTileKey(next.longitude(), next.latitude()))) {
-      Tile tile = tiles.get(key);
+    long tileId = getTileId(longitude, latitude);
+    if (tileId == getTileId(next.longitude(), next.latitude())) {
+      Tile tile = tilesById.get(tileId);
       unlinkRow(tile, getCellIndex(toGrid(longitude), toGrid(latitude)), row);
       linkRow(tile, getCellIndex(toGrid(next.longitude()), toGrid(next.latitude())), row);
     } else {

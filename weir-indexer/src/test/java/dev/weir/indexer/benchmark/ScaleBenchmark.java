@@ -162,11 +162,9 @@ public final class ScaleBenchmark {
     for (double size = 0.002; ; ) {
       var box =
           new Box(longitude - 1.6 * size, latitude - size, longitude + 1.6 * size, latitude + size);
-      int count =
-          JSON.readTree(getBody(formatPath(box) + "&limit=" + VIEWPORT_KEY_COUNT))
-              .path("entries")
-              .size();
-      if (count == VIEWPORT_KEY_COUNT) {
+      String path = formatPath(box).replace("?", "/density?grid=1x1&");
+      int count = JSON.readTree(getBody(path)).path("total").asInt();
+      if (count >= VIEWPORT_KEY_COUNT) {
         return box;
       }
       size *= count < VIEWPORT_KEY_COUNT / 3 ? 1.5 : 1.04;

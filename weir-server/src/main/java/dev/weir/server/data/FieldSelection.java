@@ -1,22 +1,19 @@
 package dev.weir.server.data;
 
-import java.nio.CharBuffer;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.version.Version;
-import dev.weir.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,9 +51,13 @@ public final class FieldSelection {
     /** Whether a path ends here, which also selects all members below. */
     boolean isSelected;
 
+    /** That path's index among the distinct ones. */
+    int pathIndex;
+
     Member(String name) {
       prefix =
-          ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + "\":").getBytes(UTF_8);
+          ('"' + new String(JsonStringEncoder.getInstance().quoteAsString(name)) + "\":")
+              .getBytes(UTF_8);
     }
 
     Member addChild(String name) {
@@ -87,6 +88,8 @@ public final class FieldSelection {
 
   private final Member root = new Member("");
 
+  private int pathCount;
+
   private FieldSelection(byte[] list) {
     if (list.length > MAX_LIST_BYTES) {
       throw new IllegalArgumentException(
@@ -104,6 +107,7 @@ public final class FieldSelection {
         }
         member = member.addChild(name);
       }
+      member.pathIndex = member.isSelected ? member.pathIndex : pathCount++;
       member.isSelected = true;
     }
   }
@@ -157,6 +161,36 @@ public final class FieldSelection {
       return null;
     }
     return ByteBufUtil.getBytes(output.writeByte('}'));
+  }
+
+  /**
+   * Returns the JSON of each distinct path in the order of the list, with null for an absent one.
+   * All are absent if {@code value} is not a JSON object.
+   */
+  public byte[][] findValues(byte[] value) {
+    byte[][] values = new byte[pathCount][];
+    try {
+      findValues(new JsonScanner(value), root, value, values);
+      return values;
+    } catch (JsonScanner.SyntaxException e) {
+      return new byte[pathCount][];
+    }
+  }
+
+  private static void findValues(
+      JsonScanner scanner, @Nullable Member member, byte[] json, byte[][] values)
+      throws JsonScanner.SyntaxException {
+    int startIndex = scanner.getIndex();
+    if (member != null && scanner.tryEnterObject()) {
+      for (boolean isFirst = true; scanner.nextMember(isFirst); isFirst = false) {
+        findValues(scanner, member.findChild(scanner), json, values);
+      }
+    } else {
+      scanner.skipValue();
+    }
+    if (member != null && member.isSelected) {
+      values[member.pathIndex] = Arrays.copyOfRange(json, startIndex, scanner.getIndex());
+    }
   }
 
   /** Reads to the end of the current object, and returns whether it has a selected field. */

@@ -1,5 +1,7 @@
 package dev.weir.server.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Finds the extents of the tokens of one JSON text, and checks it against RFC 8259. Unlike a
@@ -75,6 +76,10 @@ final class JsonScanner {
     return ByteBuffer.wrap(json, nameIndex, nameLength);
   }
 
+  int getIndex() {
+    return index;
+  }
+
   int getRawNameLength() {
     return nameLength;
   }
@@ -125,7 +130,8 @@ final class JsonScanner {
   }
 
   void requireEnd() throws SyntaxException {
-    require(peekToken() == END && (isAscii || ByteBufUtil.isText(Unpooled.wrappedBuffer(json), UTF_8)));
+    require(
+        peekToken() == END && (isAscii || ByteBufUtil.isText(Unpooled.wrappedBuffer(json), UTF_8)));
   }
 
   private static void require(boolean isValid) throws SyntaxException {

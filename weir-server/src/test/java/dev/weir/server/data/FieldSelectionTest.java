@@ -1,21 +1,21 @@
 package dev.weir.server.data;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -129,14 +129,19 @@ class FieldSelectionTest {
     String syntax = "{}[]\",:\\ \t-+.0eEu";
     int index = random.nextInt(value.length);
     value[index] =
-        (byte) (random.nextBoolean() ? random.nextInt() : syntax.charAt(random.nextInt(syntax.length())));
+        (byte)
+            (random.nextBoolean()
+                ? random.nextInt()
+                : syntax.charAt(random.nextInt(syntax.length())));
     return random.nextInt(10) == 0 ? Arrays.copyOf(value, index) : value;
   }
 
   private static boolean isJson(byte[] value) {
     try {
       String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(value)).toString();
-      return !JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text).isMissingNode();
+      return !JSON.reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readTree(text)
+          .isMissingNode();
     } catch (IOException e) {
       return false;
     }
