@@ -3,8 +3,9 @@ package dev.weir.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.client.ChangeQuery;
+import dev.weir.client.RangePage;
 import dev.weir.client.RetryingWriter;
+import dev.weir.client.ScanQuery;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +75,24 @@ class ImportTest {
   }
 
   @Test
+  void importOfAnExportKeepsTheExpiryTime() throws IOException {
+    long startMs = System.currentTimeMillis();
+    client
+        .put(
+            "history".getBytes(UTF_8),
+            new byte[1],
+            WriteOptions.ofWriter("w", 1).withTtl(Duration.ofHours(1)))
+        .join();
+    Path file = directory.resolve("history.jsonl");
+    assertThat(runWeir("export", file.toString(), "--match", "history")).isZero();
+    Files.writeString(file, Files.readString(file).replace("history", "copy"));
+
+    assertThat(runWeir("import", file.toString())).isZero();
+
+    assertThat(readExpiryMs("copy") - startMs).isBetween(3_590_000L, 3_660_000L);
+  }
+
+  @Test
   void reportsBadLinesAndImportsTheOthers() throws IOException {
     client.put("newer".getBytes(UTF_8), new byte[1], WriteOptions.ofWriter("w", 2)).join();
     String text =
@@ -108,10 +128,8 @@ class ImportTest {
     assertThat(runWeir("import", file.toString(), "--ttl", "3600")).isZero();
 
     assertThat(output.toString()).contains("Imported 1 values", "1 expired");
-    assertThat(client.getChanges(ChangeQuery.START.match("ttl:*")).join().entries())
-        .flatMap(entry -> entry.result().siblings())
-        .singleElement()
-        .satisfies(it -> assertThat(it.expiresAtMs() - nowMs).isBetween(2_990_000L, 3_060_000L));
+    assertThat(readSiblings("ttl:old")).isEmpty();
+    assertThat(readExpiryMs("ttl:new") - nowMs).isBetween(2_990_000L, 3_060_000L);
   }
 
   /** The first line is malformed, so the first run passes it without a quorum. */
@@ -147,6 +165,15 @@ class ImportTest {
 
   private List<Sibling> readSiblings(String key) {
     return client.get(key.getBytes(UTF_8)).join().siblings();
+  }
+
+  private long readExpiryMs(String key) {
+    ScanQuery query = ScanQuery.ALL.match(key).withExpiry();
+    RangePage page = client.scan(query).join();
+    while (page.entries().isEmpty()) {
+      page = client.scan(query.after(page.cursor())).join();
+    }
+    return page.entries().get(0).result().siblings().get(0).expiresAtMs();
   }
 
   private int runWeir(String... arguments) {

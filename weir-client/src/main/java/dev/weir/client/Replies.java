@@ -83,7 +83,7 @@ final class Replies {
         entries, fields.get(0) == Reply.Null.INSTANCE ? null : getText(fields.get(0)));
   }
 
-  /** An entry of the change feed can end with the expiry times of its siblings. */
+  /** An entry of a scan or the change feed can end with the expiry times of its siblings. */
   private static RangePage.Entry parseEntry(List<Reply> fields) {
     ReadResult result = parseReadResult(fields.get(1));
     if (fields.size() > 2) {

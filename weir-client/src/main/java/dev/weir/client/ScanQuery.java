@@ -49,6 +49,11 @@ public final class ScanQuery {
     return new ScanQuery(options.withFields(paths));
   }
 
+  /** Also returns each sibling's {@link Sibling#expiresAtMs}. */
+  public ScanQuery withExpiry() {
+    return new ScanQuery(options.withOption("WITHEXPIRY"));
+  }
+
   /** Limits each page to {@code keyCount} keys. The server may end a page earlier. */
   public ScanQuery limit(long keyCount) {
     return new ScanQuery(options.withLimit(keyCount));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the writer's sequence, or {@link #NO_SEQUENCE}
  * @param timestampMs the coordinator's wall clock at the write, in milliseconds since the epoch
  * @param expiresAtMs the wall time at which the value expires, or {@link #NO_EXPIRY_TIME}. Only the
- *     change feed reports it, so equality ignores it.
+ *     change feed and {@link ScanQuery#withExpiry} report it, so equality ignores it.
  */
 public record Sibling(
     byte[] value, byte @Nullable [] writer, long sequence, long timestampMs, long expiresAtMs) {

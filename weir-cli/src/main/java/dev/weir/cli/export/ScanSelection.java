@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 /** The options that select the keys of a scan. Both slots are inclusive. */
 public record ScanSelection(int firstSlot, int lastSlot, String glob, boolean persistentOnly) {
   ScanQuery toQuery() {
-    ScanQuery query = ScanQuery.ALL.slots(firstSlot, lastSlot).match(glob);
+    ScanQuery query = ScanQuery.ALL.slots(firstSlot, lastSlot).match(glob).withExpiry();
     return persistentOnly ? query.persistent() : query;
   }
 

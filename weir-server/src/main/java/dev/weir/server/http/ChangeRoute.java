@@ -115,7 +115,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
     return HttpReply.ofValues(
         200,
         new PageBody(
-            cursor, page.cursor().isCaughtUp(), DataRoutes.describeChanges(page.entries(), fields)),
+            cursor, page.cursor().isCaughtUp(), DataRoutes.describeEntries(page.entries(), fields)),
         RangeResult.estimateHeapBytes(page.entries()));
   }
 

@@ -221,14 +221,6 @@ public final class DataRoutes {
   static List<EntryBody> describeEntries(
       List<RangeResult.Entry> entries, @Nullable FieldSelection fields) {
     return entries.stream()
-        .map(entry -> describeEntry(entry.key().getBytes(), entry.result(), fields))
-        .toList();
-  }
-
-  /** No later entry reports an expiry, so those of the change feed have the time. */
-  static List<EntryBody> describeChanges(
-      List<RangeResult.Entry> entries, @Nullable FieldSelection fields) {
-    return entries.stream()
         .map(
             it ->
                 new EntryBody(

@@ -4,7 +4,6 @@ import dev.weir.core.request.feed.ChangeQuery;
 import dev.weir.core.request.feed.ChangeResult;
 import dev.weir.core.request.range.RangeResult;
 import dev.weir.core.runtime.EventLoop;
-import dev.weir.core.version.Version;
 import dev.weir.server.auth.Principal;
 import dev.weir.server.data.DataService;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.List;
 /** One {@code KV.CHANGES} on a node. Thread ownership: the event loop only. */
 final class ChangeRead extends EntryPageRead<ChangeResult> {
   private static final int CURSOR_BYTES_PER_NODE = 48;
-  private static final int EXPIRY_BYTES_PER_SIBLING = 24;
 
   private final DataService service;
   private final Principal principal;
@@ -48,11 +46,7 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
 
   @Override
   long estimateReplyBytes(ChangeResult page) {
-    return RangeResult.estimateHeapBytes(page.entries())
-        + (showsExpiry
-            ? EXPIRY_BYTES_PER_SIBLING
-                * page.entries().stream().mapToLong(it -> it.result().siblings().size() + 1L).sum()
-            : 0)
+    return RangeRead.estimateEntryBytes(page.entries(), showsExpiry)
         + (long) CURSOR_BYTES_PER_NODE * page.cursor().components().size();
   }
 
@@ -61,22 +55,6 @@ final class ChangeRead extends EntryPageRead<ChangeResult> {
     List<RangeResult.Entry> entries = projectEntries(page.entries());
     return ReplyWriter.ofArray(
         ReplyWriter.ofText(principal.getReadScope().encodeCursor(page.cursor())),
-        showsExpiry
-            ? ReplyWriter.ofArray(entries.stream().map(ChangeRead::describeEntry).toList())
-            : RangeRead.describeEntries(entries));
-  }
-
-  private static ReplyWriter describeEntry(RangeResult.Entry entry) {
-    return ReplyWriter.ofArray(
-        ReplyWriter.ofBytes(entry.key().getBytes()),
-        DataCommands.describeResult(entry.result()),
-        ReplyWriter.ofArray(
-            entry.result().siblings().stream()
-                .map(it -> describeExpiry(entry.result().time().estimateExpiryMs(it)))
-                .toList()));
-  }
-
-  private static ReplyWriter describeExpiry(long expiryMs) {
-    return expiryMs == Version.NEVER_EXPIRES ? ReplyWriter.NULL : ReplyWriter.ofInteger(expiryMs);
+        RangeRead.describeEntries(entries, showsExpiry));
   }
 }

@@ -22,7 +22,7 @@ enum Command {
   KV_DEL(Kind.WRITE, Permission.WRITE_KEY, 1, 11),
   GET(Kind.READ, Permission.READ_KEY, 1, 1),
   KV_RANGE(Kind.READ, Permission.READ_SOME_KEYS, 1, 15),
-  KV_SCAN(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 0, 12),
+  KV_SCAN(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 0, 13),
   KV_CHANGES(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 1, 14),
   KV_AS(Kind.KEYLESS_READ, Permission.PROXY, 2, 32),
   KV_LOCAL(Kind.READ, Permission.READ_KEY, 1, 1),

@@ -82,6 +82,7 @@ final class NodeCommands implements EndpointCommands {
                   call,
                   scope,
                   RangeRead.parseQuery(arguments, scope),
+                  /* showsExpiry= */ false,
                   data.parseProjection(RangeRead.findFieldList(arguments)));
           case KV_SCAN ->
               new RangeRead(
@@ -91,6 +92,7 @@ final class NodeCommands implements EndpointCommands {
                   call,
                   scope,
                   ScanOptions.parseQuery(arguments, scope),
+                  ScanOptions.hasScanExpiryOption(arguments),
                   data.parseProjection(ScanOptions.findScanFieldList(arguments)));
           default ->
               new ChangeRead(

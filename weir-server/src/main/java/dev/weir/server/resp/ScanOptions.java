@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the options of {@code KV.SCAN} and {@code KV.CHANGES}. */
 final class ScanOptions {
   private static final List<String> SCAN_NAMES =
-      List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT", "FIELDS");
+      List.of("SLOTS", "MATCH", "PERSISTENT", "CURSOR", "LIMIT", "FIELDS", "WITHEXPIRY");
   private static final List<String> CHANGE_NAMES =
       List.of("SLOTS", "MATCH", "PERSISTENT", "LIMIT", "BLOCK", "WITHEXPIRY", "FIELDS");
 
@@ -67,6 +67,10 @@ final class ScanOptions {
 
   static byte @Nullable [] findChangeFieldList(byte[][] arguments) {
     return new ScanOptions(CHANGE_NAMES, arguments, 2).getArgument("FIELDS", 1);
+  }
+
+  static boolean hasScanExpiryOption(byte[][] arguments) {
+    return new ScanOptions(SCAN_NAMES, arguments, 1).getArgument("WITHEXPIRY", 0) != null;
   }
 
   static boolean hasExpiryOption(byte[][] arguments) {
