@@ -16,7 +16,8 @@ The consumer's pages in that time kept the old witness, and it then paused. Afte
 A node also learns the positions of its peers' lost directories, so remembering one proves no sync from it.
 
 **Fix.** `PeerSurvivals` records each process of a peer that answers after this directory has synced all its partitions. Such a process had every write that it had shared with the directory before that start, so the syncs have restored them.
-A node that answers `UNDETECTED` lists these processes, and `HistoryCheck` skips a pair if the other replica's witness is among them. A source that an exclusion has omitted is not recorded, nor is a process that has been suspended.
+A node that answers `UNDETECTED` lists these processes, and `HistoryCheck` skips a pair if the other replica's witness is among them. A source that an exclusion has omitted is not recorded.
+If the node is silent in the page in which the other replica shows its loss, its witness keeps the lost position, in a section of the cursor that the proxies of 0.4.1 skip.
 
 | Rejected by reasoning | Why |
 |---|---|
@@ -24,8 +25,13 @@ A node that answers `UNDETECTED` lists these processes, and `HistoryCheck` skips
 | The node answers `REPORTED` if no peer has rebooted during its catch-up | It needs no change in the feed, but proves nothing after a power loss of two nodes, the likely cause of a short rollback. |
 | A position report after every page | It costs calls for each page, and the peers keep offsets in memory for 5 s. |
 
-**What remains.** If the rolled-back node does not answer the page in which the other shows its loss, the cursor keeps only that status, and not the lost position. It then expires as before. So it does if the other replica had been suspended.
-The position would need a new field in the cursor, which the proxies of earlier releases parse.
+**What remains.** The cursor still expires in three cases. The simulator's consumer excuses none of them, so each can fail a seed.
+
+| The other replica | Why |
+|---|---|
+| Is suspended between the snapshot and the end of the syncs | It may have resumed from a memory snapshot, and its erased disk cannot tell. |
+| Restarts twice in that time | A process names only the position from which it started. |
+| Is not the only one that shows a loss while the node is silent | The witness keeps one position. |
 
 **Tests.** `ChangeFeedTest.resumesAfterAnUndetectedRollbackAndALaterDiskReplacement` was the expected failure. `expiresACursorIfAnUndetectedRollbackPrecedesTheSyncFromAnErasedDisk` fails if a process counts before the syncs.
-`resumesAfterAnUndetectedRollbackAndAPageThatOnlyTheReplacedDiskAnswers` is expected to fail. The simulator's consumer does not excuse the expiry. It has not run on real processes.
+Three more tests have a silent node and suspensions. No proxy of 0.4.1 has been run with the new section. It has not run on real processes.

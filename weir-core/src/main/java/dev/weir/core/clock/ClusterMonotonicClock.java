@@ -123,6 +123,7 @@ public final class ClusterMonotonicClock {
 
   private boolean hasSteppedForward;
   private int suspensionCount;
+  private long lastSuspensionMs;
 
   /** The last reading of {@link EventLoop#readSuspendedMillis}. */
   private long suspendedMs;
@@ -289,7 +290,13 @@ public final class ClusterMonotonicClock {
   /** Records that a peer has shown a standstill or a rollback of this process. */
   public void recordSuspension() {
     suspensionCount++;
+    lastSuspensionMs = getMillis();
     suspensionListeners.forEach(Runnable::run);
+  }
+
+  /** Returns the stamp at the last run of the suspension listeners, or 0. */
+  public long getLastSuspensionMs() {
+    return lastSuspensionMs;
   }
 
   /** Counts the runs of the suspension listeners. */

@@ -1154,6 +1154,7 @@ public class ChangeFeedTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resumesAfterAnUndetectedRollbackAndALaterDiskReplacement(boolean rebootsAfterwards) {
+    startCluster(RepairFixture.configureThreeNodes());
     rollBackUnreportedWrite();
     replaceDisk(fixture.second, new DiskImage());
     if (rebootsAfterwards) {
@@ -1165,18 +1166,54 @@ public class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "FE-28: the cursor forgets the replaced disk's position while the other node is down",
-      withExceptions = AssertionError.class)
   void resumesAfterAnUndetectedRollbackAndAPageThatOnlyTheReplacedDiskAnswers() {
+    startCluster(RepairFixture.configureThreeNodes());
     rollBackUnreportedWrite();
     replaceDisk(fixture.second, new DiskImage());
     fixture.third.crash();
     readEntries();
+    cursor = ChangeCursor.parseToken(cursor.encodeToken().getBytes(UTF_8), filter);
     fixture.third.start();
     fixture.runSeconds(10);
 
     assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterAnUndetectedRollbackAndTheReplacementOfASuspendedNode(boolean isSuspendedFirst) {
+    startCluster(RepairFixture.configureThreeNodes());
+    if (isSuspendedFirst) {
+      suspendHost(fixture.second);
+    }
+    rollBackUnreportedWrite();
+    if (!isSuspendedFirst) {
+      suspendHost(fixture.second);
+    }
+    replaceDisk(fixture.second, new DiskImage());
+
+    assertThat(readErrorCode()).isNotEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  /** The suspension may have been a memory snapshot, which undid the write on this node too. */
+  @Test
+  void expiresACursorIfTheReplacedNodeWasSuspendedDuringAnUndetectedRollback() {
+    startCluster(RepairFixture.configureThreeNodes());
+    rollBackUnreportedWrite(() -> suspendHost(fixture.second));
+    replaceDisk(fixture.second, new DiskImage());
+
+    assertThat(readErrorCode()).isEqualTo(ErrorCode.CURSOREXPIRED);
+  }
+
+  private void suspendHost(SimulatedHost host) {
+    host.getLoop().suspend();
+    fixture.runSeconds(5);
+    host.getLoop().resume();
+    fixture.runSeconds(10);
+  }
+
+  private void rollBackUnreportedWrite() {
+    rollBackUnreportedWrite(() -> {});
   }
 
   @ParameterizedTest
@@ -1215,6 +1252,7 @@ public class ChangeFeedTest {
 
   @Test
   void resumesWithAPageBetweenAnUndetectedRollbackAndADiskReplacement() {
+    startCluster(RepairFixture.configureThreeNodes());
     rollBackUnreportedWrite();
     readEntries();
     replaceDisk(fixture.second, new DiskImage());
@@ -1225,8 +1263,7 @@ public class ChangeFeedTest {
   }
 
   /** The third node loses a delivered write before its next position report, and repairs it. */
-  private void rollBackUnreportedWrite() {
-    startCluster(RepairFixture.configureThreeNodes());
+  private void rollBackUnreportedWrite(Runnable faultDuringOutage) {
     fixture.runSeconds(10);
     DiskImage snapshot = fixture.third.getDisk().getImage().copy();
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> id != POSITION_MESSAGE_ID);
@@ -1234,6 +1271,8 @@ public class ChangeFeedTest {
     fixture.runSeconds(0.1);
     assertThat(readEntries()).containsOnly("read=[1]");
     cluster.getNetwork().setFrameFilter((sender, receiver, id) -> true);
+    fixture.third.cutPower();
+    faultDuringOutage.run();
     replaceDisk(fixture.third, snapshot);
     fixture.runSeconds(20);
   }

@@ -304,8 +304,8 @@ final class DiskCheck {
             .thenAccept(
                 reply -> {
                   handleReply(peer, reply, sentNanos);
-                  if (wasSynced && reply.ownRecovered() != null) {
-                    survivals.recordAnswer(peer, reply.time().incarnation(), reply.ownRecovered());
+                  if (wasSynced) {
+                    survivals.recordAnswer(peer, reply.process());
                   }
                 }));
   }

@@ -25,11 +25,13 @@ final class PeerSurvivals {
   private static final int MAX_PROCESS_COUNT = 8;
 
   /**
-   * @param ownIncarnation this node's process that had finished its syncs
-   * @param incarnation the peer's process
-   * @param recovered the position from which that process started
+   * @param recovered the position from which the process started
+   * @param lastSuspensionMs when it may last have resumed from a memory snapshot, or 0
    */
-  record Survival(long ownIncarnation, long incarnation, LogPosition recovered) {}
+  record PeerProcess(long incarnation, LogPosition recovered, long lastSuspensionMs) {}
+
+  /** The incarnations are those of this node's first and last process that have heard from it. */
+  record Survival(PeerProcess process, long firstIncarnation, long lastIncarnation) {}
 
   /** Each list has the most recent process first. */
   record Saved(Map<String, List<Survival>> survivalsByPeer) {}
@@ -69,15 +71,20 @@ final class PeerSurvivals {
   }
 
   /** Reports that a process has answered a request that was sent while {@link #isSynced}. */
-  void recordAnswer(NodeId peer, long incarnation, LogPosition recovered) {
-    var survival =
-        new Survival(context.store().getDurablePosition().incarnation(), incarnation, recovered);
+  void recordAnswer(NodeId peer, PeerProcess process) {
+    long incarnation = context.store().getDurablePosition().incarnation();
     List<Survival> earlier = survivalsByPeer.getOrDefault(peer.name(), List.of());
+    long firstIncarnation =
+        earlier.stream()
+            .filter(it -> it.process.equals(process))
+            .mapToLong(Survival::firstIncarnation)
+            .reduce(incarnation, Math::min);
+    var survival = new Survival(process, firstIncarnation, incarnation);
     if (!omittedSources.contains(peer) && !earlier.contains(survival)) {
       survivalsByPeer.put(
           peer.name(),
           Stream.concat(
-                  Stream.of(survival), earlier.stream().filter(it -> it.incarnation != incarnation))
+                  Stream.of(survival), earlier.stream().filter(it -> !it.process.equals(process)))
               .limit(MAX_PROCESS_COUNT)
               .toList());
       blob.requestWrite();
@@ -91,9 +98,14 @@ final class PeerSurvivals {
   List<LogPosition> listPositions(NodeId peer, LogPosition lostPosition) {
     List<LogPosition> positions = new ArrayList<>();
     for (Survival survival : survivalsByPeer.getOrDefault(peer.name(), List.of())) {
-      if (survival.ownIncarnation > lostPosition.incarnation()) {
-        positions.add(new LogPosition(survival.incarnation, Long.MAX_VALUE));
-        positions.add(survival.recovered);
+      PeerProcess process = survival.process;
+      if (survival.lastIncarnation > lostPosition.incarnation()) {
+        positions.add(process.recovered);
+        // A suspension that this directory knew before its loss has undone none of those writes.
+        if (process.lastSuspensionMs == 0
+            || survival.firstIncarnation <= lostPosition.incarnation()) {
+          positions.add(new LogPosition(process.incarnation, Long.MAX_VALUE));
+        }
       }
     }
     return positions;

@@ -37,8 +37,7 @@ final class PositionRegistry {
    * @param viewEpoch 0 without a view
    * @param exclusiveNanos for how long no other process has reported in the sender's name
    * @param predecessors the union of the name's {@link Report#predecessors}
-   * @param ownRecovered the position from which the answering process started, or null if it may
-   *     have resumed from a memory snapshot since
+   * @param process the one that answers
    */
   record Reply(
       @Nullable LogPosition position,
@@ -49,7 +48,7 @@ final class PositionRegistry {
       long viewEpoch,
       long exclusiveNanos,
       List<LogPosition> predecessors,
-      @Nullable LogPosition ownRecovered) {
+      PeerSurvivals.PeerProcess process) {
     /** Returns the positions of the other processes, most recent report first. */
     List<LogPosition> listOtherPositions() {
       return Stream.concat(Stream.ofNullable(position), earlierPositions.stream()).toList();
@@ -175,9 +174,10 @@ final class PositionRegistry {
                     view == null ? 0 : view.getEpoch(),
                     exclusiveNanos,
                     known.positions(),
-                    context.stamps().getSuspensionCount() == 0
-                        ? context.store().getRecoveredPosition()
-                        : null));
+                    new PeerSurvivals.PeerProcess(
+                        time.incarnation(),
+                        context.store().getRecoveredPosition(),
+                        context.stamps().getLastSuspensionMs())));
   }
 
   private PositionSet recordPredecessors(NodeId sender, List<LogPosition> positions) {

@@ -53,6 +53,12 @@ public record ChangeCursor(
   private static final int WITNESS_MARKER = 0xFFFF_0101;
 
   /**
+   * Precedes each {@link CursorLogPosition#lostPeer}. A proxy of release 0.4.1 reads it as release
+   * 0.4.0 reads {@link #WITNESS_MARKER}.
+   */
+  private static final int LOST_PEER_MARKER = 0xFFFF_0102;
+
+  /**
    * Stands for {@code lossStampMs} and {@code skippedMs} among the components. Release 0.4.0
    * ignores it.
    */
@@ -170,6 +176,14 @@ public record ChangeCursor(
           Wire.writeVarLong(output, Math.max(0, index + 1));
           CursorLogPosition.CODEC.encode(witness, index < 0 ? output.writeLong(nodeHash) : output);
         });
+    witnesses.forEach(
+        (nodeHash, witness) -> {
+          CursorLogPosition.LostPeer peer = witness.lostPeer();
+          if (peer != null) {
+            output.writeInt(LOST_PEER_MARKER).writeLong(nodeHash).writeLong(peer.nodeHash());
+            CursorLogPosition.POSITION_CODEC.encode(peer.position(), output);
+          }
+        });
   }
 
   private static SortedMap<Long, CursorLogPosition> readWitnesses(
@@ -181,7 +195,21 @@ public record ChangeCursor(
           index < 0 ? input.readLong() : nodeHashes.get(index),
           CursorLogPosition.CODEC.decode(input));
     }
+    while (trySkipMarker(input, LOST_PEER_MARKER)) {
+      long nodeHash = input.readLong();
+      var peer =
+          new CursorLogPosition.LostPeer(
+              input.readLong(), CursorLogPosition.POSITION_CODEC.decode(input));
+      witnesses.computeIfPresent(nodeHash, (hash, it) -> it.withPeerPosition(peer));
+    }
     return witnesses;
+  }
+
+  private static boolean trySkipMarker(ByteBuf input, int marker) {
+    boolean isPresent =
+        input.isReadable(Integer.BYTES) && input.getInt(input.readerIndex()) == marker;
+    input.skipBytes(isPresent ? Integer.BYTES : 0);
+    return isPresent;
   }
 
   /** Throws {@link IllegalArgumentException} unless a feed with {@code filter} gave the token. */
@@ -219,11 +247,9 @@ public record ChangeCursor(
     Component loss = components.remove(LOSS_HASH);
     long lossStampMs = loss == null ? 0 : loss.position.runId();
     long skippedMs = loss == null ? 0 : loss.position.blockNumber();
-    boolean hasWitnesses =
-        input.isReadable(Integer.BYTES) && input.getInt(input.readerIndex()) == WITNESS_MARKER;
     SortedMap<Long, CursorLogPosition> witnesses =
-        hasWitnesses
-            ? readWitnesses(List.copyOf(components.keySet()), input.skipBytes(Integer.BYTES))
+        trySkipMarker(input, WITNESS_MARKER)
+            ? readWitnesses(List.copyOf(components.keySet()), input)
             : new TreeMap<>();
     ScanCursor scan = null;
     if (input.isReadable()) {

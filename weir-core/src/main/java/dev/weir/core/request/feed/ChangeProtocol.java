@@ -49,17 +49,17 @@ final class ChangeProtocol {
       List<PeerPosition> peerPositions,
       List<PeerPosition> sourcePositions) {
     boolean remembersPosition(NodeId peer, LogPosition position) {
-      return coversPosition(peerPositions, peer, position);
-    }
-
-    boolean hasRecoveredFrom(NodeId peer, LogPosition position) {
-      return coversPosition(sourcePositions, peer, position);
-    }
-
-    private static boolean coversPosition(
-        List<PeerPosition> known, NodeId peer, LogPosition position) {
-      return known.stream()
+      return peerPositions.stream()
           .anyMatch(it -> it.peer().equals(peer) && it.position().coversPosition(position));
+    }
+
+    boolean hasRecoveredFrom(CursorLogPosition.@Nullable LostPeer lost) {
+      return lost != null
+          && sourcePositions.stream()
+              .anyMatch(
+                  it ->
+                      ChangeCursor.hashNode(it.peer()) == lost.nodeHash()
+                          && it.position().coversPosition(lost.position()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.PositionStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor's record of the history that it has read from one node. See {@link HistoryCheck}.
@@ -16,20 +17,29 @@ import dev.weir.core.store.PositionStatus;
  *     target
  * @param peerStatus the worst answer of another replica of one of its partitions since this node
  *     last answered
+ * @param lostPeer the replica that gave such an answer; null if none did, or more than one
  */
 public record CursorLogPosition(
     LogPosition position,
     long soleCopyStampMs,
     boolean isPeerLost,
     boolean isReplica,
-    PositionStatus peerStatus) {
+    PositionStatus peerStatus,
+    @Nullable LostPeer lostPeer) {
+  /**
+   * @param nodeHash see {@link ChangeCursor#hashNode}
+   * @param position the first that the replica has lacked
+   */
+  public record LostPeer(long nodeHash, LogPosition position) {}
+
   static final CursorLogPosition EMPTY =
       new CursorLogPosition(
           LogPosition.EMPTY,
           0,
           /* isPeerLost= */ false,
           /* isReplica= */ true,
-          PositionStatus.PRESENT);
+          PositionStatus.PRESENT,
+          /* lostPeer= */ null);
 
   static final Codec<LogPosition> POSITION_CODEC =
       Codec.of(
@@ -39,7 +49,7 @@ public record CursorLogPosition(
           },
           input -> new LogPosition(Wire.readVarLong(input), Wire.readVarLong(input)));
 
-  /** Part of the cursor format. */
+  /** Part of the cursor format. It omits {@code lostPeer}, which release 0.4.1 cannot parse. */
   static final Codec<CursorLogPosition> CODEC =
       Codec.of(
           (witness, output) -> {
@@ -59,16 +69,18 @@ public record CursorLogPosition(
                 stampAndFlags >>> 4,
                 (stampAndFlags & 1) != 0,
                 (stampAndFlags & 2) != 0,
-                PositionStatus.values()[(int) (stampAndFlags >>> 2 & 3)]);
+                PositionStatus.values()[(int) (stampAndFlags >>> 2 & 3)],
+                /* lostPeer= */ null);
           });
 
   CursorLogPosition withPosition(LogPosition nextPosition) {
-    return new CursorLogPosition(nextPosition, soleCopyStampMs, isPeerLost, isReplica, peerStatus);
+    return new CursorLogPosition(
+        nextPosition, soleCopyStampMs, isPeerLost, isReplica, peerStatus, lostPeer);
   }
 
   CursorLogPosition withSoleCopy(long stampMs) {
     return new CursorLogPosition(
-        position, Math.max(soleCopyStampMs, stampMs), isPeerLost, isReplica, peerStatus);
+        position, Math.max(soleCopyStampMs, stampMs), isPeerLost, isReplica, peerStatus, lostPeer);
   }
 
   /**
@@ -76,18 +88,28 @@ public record CursorLogPosition(
    */
   CursorLogPosition resolveSoleCopy(long resolvedMs) {
     return soleCopyStampMs < resolvedMs
-        ? new CursorLogPosition(position, 0, isPeerLost, isReplica, peerStatus)
+        ? new CursorLogPosition(position, 0, isPeerLost, isReplica, peerStatus, lostPeer)
         : this;
   }
 
   CursorLogPosition withLostPeer() {
     return new CursorLogPosition(
-        position, soleCopyStampMs, /* isPeerLost= */ true, isReplica, peerStatus);
+        position, soleCopyStampMs, /* isPeerLost= */ true, isReplica, peerStatus, lostPeer);
   }
 
-  CursorLogPosition withPeerStatus(PositionStatus status) {
-    return status.compareTo(peerStatus) > 0
-        ? new CursorLogPosition(position, soleCopyStampMs, isPeerLost, isReplica, status)
-        : this;
+  CursorLogPosition withPeerStatus(PositionStatus status, LostPeer peer) {
+    LostPeer onlyPeer = lostPeer != null && lostPeer.nodeHash == peer.nodeHash ? lostPeer : null;
+    return new CursorLogPosition(
+        position,
+        soleCopyStampMs,
+        isPeerLost,
+        isReplica,
+        status.compareTo(peerStatus) > 0 ? status : peerStatus,
+        peerStatus == PositionStatus.PRESENT ? peer : onlyPeer);
+  }
+
+  CursorLogPosition withPeerPosition(LostPeer peer) {
+    return new CursorLogPosition(
+        position, soleCopyStampMs, isPeerLost, isReplica, peerStatus, peer);
   }
 }

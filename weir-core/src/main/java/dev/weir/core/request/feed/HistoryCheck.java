@@ -98,8 +98,9 @@ final class HistoryCheck {
         continue;
       }
       if (previous != null) {
-        if ((previous.isPeerLost() && history.status().isUnreported())
-            || history.status().isUndetectedLossWith(previous.peerStatus())) {
+        if (((previous.isPeerLost() && history.status().isUnreported())
+                || history.status().isUndetectedLossWith(previous.peerStatus()))
+            && !history.hasRecoveredFrom(previous.lostPeer())) {
           throw createRollbackError(node);
         }
         histories.put(node, history);
@@ -111,7 +112,8 @@ final class HistoryCheck {
               soleCopyStampMs,
               /* isPeerLost= */ false,
               replicas.contains(node),
-              PositionStatus.PRESENT));
+              PositionStatus.PRESENT,
+              /* lostPeer= */ null));
     }
     cursor
         .witnesses()
@@ -126,7 +128,8 @@ final class HistoryCheck {
                         witness.soleCopyStampMs(),
                         /* isPeerLost= */ false,
                         witness.isReplica(),
-                        PositionStatus.PRESENT));
+                        PositionStatus.PRESENT,
+                        /* lostPeer= */ null));
               }
             });
     histories.forEach(
@@ -349,9 +352,8 @@ final class HistoryCheck {
       InSyncState inSync = placement.inSync();
       for (NodeId peer : peers) {
         History history = histories.get(peer);
-        if (lost.hasRecoveredFrom(peer, findWitnessPosition(cursor, peer))
-            || (history != null
-                && history.hasRecoveredFrom(lostNode, findWitnessPosition(cursor, lostNode)))) {
+        if (lost.hasRecoveredFrom(describeLoss(cursor, peer))
+            || (history != null && history.hasRecoveredFrom(describeLoss(cursor, lostNode)))) {
           continue;
         }
         if (history == null) {
@@ -365,13 +367,18 @@ final class HistoryCheck {
                               || lost.remembersPosition(peer, it.position())
                           ? it
                           : it.withLostPeer())
-                      .withPeerStatus(lost.status()));
+                      .withPeerStatus(lost.status(), describeLoss(cursor, lostNode)));
         } else if ((lost.status().isUnreported() && history.status().isUnreported())
             || lost.status().isUndetectedLossWith(history.status())) {
           throw createRollbackError(lostNode);
         }
       }
     }
+  }
+
+  private CursorLogPosition.LostPeer describeLoss(ChangeCursor cursor, NodeId node) {
+    return new CursorLogPosition.LostPeer(
+        ChangeCursor.hashNode(node), findWitnessPosition(cursor, node));
   }
 
   /**
