@@ -180,3 +180,8 @@ Sharded clients had a p99 of 14, 17, 23, 46 and 91 ms at 1, 1.5, 2, 3 and 4 time
 
 The question: which flush policy gives a client that talks to all 120 nodes the lowest tail, over a real network whose packets are expensive, and when it loses half of its CPU time?
 Loopback cannot answer it. The smallest cluster that can has 120 lightly loaded node processes on 24 machines, and 4 generators of 4 cores that each run every variant.
+
+## After shared packets, starved nodes and compressed logs
+
+The questions for 120 machines: does a node at half speed now catch up, how long does a zone's reboot take, and what tail do default clients and proxied stock clients have beside a valid floor?
+The question for 30 hosts of 8 cores, with one process each: what limits 2 million writes/s through the triple fault? One machine has too few cores for either.

@@ -17,6 +17,7 @@ METRIC_NAMES = {
     "weir_hints": "hints",
     "weir_hint_age_seconds": "hint_age",
     "weir_sync_lag_seconds": "sync_lag",
+    "weir_starved": "starved",
     "weir_store_syncs_total": "syncs",
     "weir_replica_writes_total": "replica_writes",
     "weir_hint_writes_total": "hint_writes",
