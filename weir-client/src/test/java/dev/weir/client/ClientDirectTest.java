@@ -10,6 +10,7 @@ import dev.weir.protocol.SupersededTerm;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.protocol.direct.ReplicaAck;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -232,6 +233,30 @@ class ClientDirectTest extends ClientTestBase {
     assertThat(client.multiGet(keys))
         .extracting(read -> read.join().siblings().get(0).value())
         .containsExactlyElementsOf(keys);
+  }
+
+  @Test
+  void otherCommandsBetweenWritesSplitNoFrame() throws Exception {
+    waitForTicks(2);
+    cluster.waitForPass();
+    long initialFrameCount = firstNode.frameCount.get();
+    List<CompletableFuture<WriteOutcome>> writes = new ArrayList<>();
+    List<CompletableFuture<String>> queries = new ArrayList<>();
+
+    client
+        .eventLoops
+        .submit(
+            () -> {
+              for (int index = 0; index < 5; index++) {
+                writes.add(client.put(key, VALUE, LATE_WRITER));
+                queries.add(client.getInfo(firstNode.address));
+              }
+            })
+        .get();
+
+    assertAcknowledged(writes);
+    assertThat(queries).extracting(CompletableFuture::join).containsOnly("INFO");
+    assertThat(firstNode.frameCount).hasValue(initialFrameCount + 1);
   }
 
   @Test
