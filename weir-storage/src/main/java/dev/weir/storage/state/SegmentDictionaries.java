@@ -2,7 +2,6 @@ package dev.weir.storage.state;
 
 import dev.weir.protocol.direct.ValueDictionary;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which dictionaries the open log segment stores. Event loop only. */
@@ -18,7 +17,7 @@ final class SegmentDictionaries {
     long address;
   }
 
-  private final Map<ValueDictionary, Usage> usages = new IdentityHashMap<>();
+  private final IdentityHashMap<ValueDictionary, Usage> usages = new IdentityHashMap<>();
   private int segmentId;
 
   /**
