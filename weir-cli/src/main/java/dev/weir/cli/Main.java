@@ -12,6 +12,7 @@ import dev.weir.cli.command.HostCommand;
 import dev.weir.cli.command.HotKeysCommand;
 import dev.weir.cli.command.ImportCommand;
 import dev.weir.cli.command.IndexerCommand;
+import dev.weir.cli.command.LoadCommands;
 import dev.weir.cli.command.NodeCommand;
 import dev.weir.cli.command.RangeCommand;
 import dev.weir.cli.command.RepairCommand;
@@ -59,6 +60,8 @@ public final class Main {
           StatusCommands.Ring.class,
           StatusCommands.Locate.class,
           HotKeysCommand.class,
+          LoadCommands.Clients.class,
+          LoadCommands.SlowLog.class,
           DataCommands.Put.class,
           DataCommands.Get.class,
           DataCommands.Delete.class,

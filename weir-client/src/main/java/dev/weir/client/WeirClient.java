@@ -61,7 +61,7 @@ public final class WeirClient implements AutoCloseable {
 
   /** The commands of {@link #forwardQuery}. None changes data. */
   private static final Set<String> QUERY_NAMES =
-      Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES", "KV.USERS");
+      Set.of("KV.RANGE", "KV.REPLICAS", "KV.SCAN", "KV.CHANGES", "KV.USERS", "KV.PROXYREPORT");
 
   private final ClientCounters counters = new ClientCounters();
   private final ClientAdmission admission;

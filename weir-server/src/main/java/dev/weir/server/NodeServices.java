@@ -8,6 +8,7 @@ import dev.weir.core.runtime.Futures;
 import dev.weir.core.store.ValueBudget;
 import dev.weir.server.admin.AdminRoutes;
 import dev.weir.server.admin.DashboardRoutes;
+import dev.weir.server.admin.LoadRoutes;
 import dev.weir.server.admin.UserRoutes;
 import dev.weir.server.auth.Authenticator;
 import dev.weir.server.auth.UserDirectory;
@@ -20,10 +21,14 @@ import dev.weir.server.http.Access;
 import dev.weir.server.http.DataRoutes;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.RouteTracer;
 import dev.weir.server.http.Router;
+import dev.weir.server.load.ProxyReports;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.metrics.ClusterMetricsRoute;
 import dev.weir.server.metrics.MetricsRoute;
+import dev.weir.server.metrics.PortMetrics;
 import dev.weir.server.peer.PeerNetwork;
 import dev.weir.server.resp.RespServer;
 import dev.weir.storage.io.DiskFaults;
@@ -65,16 +70,27 @@ final class NodeServices {
         new ReadinessMonitor(
             node, service::isDraining, network::hasRecentRefusal, network::isPortClosed);
     catchUpProbe = new CatchUpProbe(node.getAdmin(), loop);
+    RequestLog requestLog = new RequestLog(loop, context.settings()).start();
+    var proxyReports = new ProxyReports(loop::getNanos);
     respServer =
         RespServer.createForNode(
             new RespServer.Context(
-                context.self(), context.settings(), authenticator, loop, valueBudget, worker),
+                context.self(),
+                context.settings(),
+                authenticator,
+                loop,
+                valueBudget,
+                worker,
+                requestLog),
             service,
             node.getTopology(),
-            readiness);
+            readiness,
+            proxyReports);
     node.getActivityMonitor().setShedCounter(() -> respServer.getStatus().shedRequestCount());
     node.getAdmin().setCredentialSource(credentials::getStatus);
-    DataRoutes.register(router, service, valueBudget);
+    node.getActivityMonitor().setLoadSource(requestLog::summarizeLoad);
+    DataRoutes.register(router, service, valueBudget, new RouteTracer(loop, requestLog));
+    new LoadRoutes(requestLog, proxyReports).registerRoutes(router);
     AdminRoutes.registerRoutes(router, node, context.settings(), diskFaults);
     new UserRoutes(node.getOperations(), authenticator).registerRoutes(router);
     followUsers(node.getTopology(), authenticator.getUsers());
@@ -84,7 +100,11 @@ final class NodeServices {
             "GET",
             "/metrics",
             Access.MONITOR,
-            new MetricsRoute(node, loop, network, respServer, service, credentials, authenticator))
+            new MetricsRoute(
+                node,
+                network,
+                service,
+                new PortMetrics(loop, respServer, requestLog, credentials, authenticator)))
         .addRoute(
             "GET", "/metrics/cluster", Access.MONITOR, new ClusterMetricsRoute(node.getAdmin()));
     // HAProxy's default check is OPTIONS, and many monitors send HEAD.

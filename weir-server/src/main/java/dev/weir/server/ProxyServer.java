@@ -14,13 +14,25 @@ import dev.weir.server.config.CredentialStore;
 import dev.weir.server.config.HandshakeScheduler;
 import dev.weir.server.config.HostPort;
 import dev.weir.server.config.Tls;
+import dev.weir.server.http.Access;
+import dev.weir.server.http.HttpServer;
+import dev.weir.server.http.RequestGuard;
+import dev.weir.server.http.Route;
+import dev.weir.server.http.Router;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.logging.LogConfigurator;
 import dev.weir.server.loop.Listener;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.server.loop.StaleInputGuard;
+import dev.weir.server.metrics.PortMetrics;
+import dev.weir.server.metrics.ProxyMetricsRoute;
+import dev.weir.server.resp.ProxyReporter;
 import dev.weir.server.resp.RespServer;
 import dev.weir.server.resp.Upstream;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +44,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +72,7 @@ public final class ProxyServer implements AutoCloseable {
       String advertisedHost,
       Settings settings,
       Map<String, String> environment,
+      @Nullable HostPort metricsListen,
       BiFunction<EventLoop, ValueBudget, Upstream> connector) {}
 
   private final Deque<AutoCloseable> resources;
@@ -89,11 +103,26 @@ public final class ProxyServer implements AutoCloseable {
     resources.push(authenticator.getAuditLog().start(AuditLog.PROCESS_LOG));
 
     var self = new NodeDescriptor(new NodeId("proxy"), options.advertisedHost(), listen.port(), "");
-    var context = new RespServer.Context(self, settings, authenticator, loop, valueBudget, worker);
+    var requestLog = new RequestLog(loop, settings);
+    var context =
+        new RespServer.Context(
+            self, settings, authenticator, loop, valueBudget, worker, requestLog);
     long timeoutMs = settings.get(TIMEOUT_MS);
     RespServer server =
         ServerProcess.callOnLoop(
-            loop, () -> RespServer.createForProxy(context, upstream, timeoutMs));
+            loop,
+            () -> {
+              new ProxyReporter(loop, upstream, requestLog.start(), listen.port()).start();
+              return RespServer.createForProxy(context, upstream, timeoutMs);
+            });
+    if (options.metricsListen() != null) {
+      var port = new PortMetrics(loop, server, requestLog, credentials, authenticator);
+      startMetricsServer(
+          options.metricsListen(),
+          context,
+          new ProxyMetricsRoute(upstream, port),
+          credentials.createTls(handshakes));
+    }
     var listener =
         new Listener(
             "proxy",
@@ -109,6 +138,34 @@ public final class ProxyServer implements AutoCloseable {
         () -> ServerProcess.drainRequests(loop, listener, () -> drainRequests(server, upstream)));
     LOG.info(
         "the proxy is listening on {} (TLS {})", listen, Tls.isEnabled(settings) ? "on" : "off");
+  }
+
+  /** Its thread is separate, because a scrape reads files. */
+  private void startMetricsServer(
+      HostPort listen, RespServer.Context context, Route route, Tls tls) {
+    InetAddress address = listen.resolveListenAddress();
+    if (!address.isLoopbackAddress()) {
+      context.authenticator().getCredentials().checkForRemoteClients(listen);
+    }
+    var thread =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("proxy-http"), NioIoHandler.newFactory());
+    resources.push(() -> thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
+    var httpServer =
+        new HttpServer(
+            context.settings(),
+            new Router().addRoute("GET", "/metrics", Access.MONITOR, route),
+            new RequestGuard(context.authenticator(), context.self().host()),
+            loop,
+            context.worker(),
+            context.valueBudget());
+    new Listener(
+            "metrics",
+            new InetSocketAddress(address, listen.port()),
+            thread,
+            tls,
+            loop.getFailure())
+        .startAccepting(httpServer::acceptChannel);
   }
 
   /** Reaches the cluster, and then binds the port. */

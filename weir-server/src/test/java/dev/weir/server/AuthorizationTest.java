@@ -67,6 +67,7 @@ class AuthorizationTest {
     WRITERS_OF_A_AND_B(CLIENT),
     ANY_WRITER(CLIENT, "writer", "other"),
     PROXIES(CLIENT),
+    CLIENT_PASSWORD_OR_OPERATOR(CLIENT, "operator"),
     MONITORS(UserCluster.OPERATOR, "monitor", "operator"),
     OPERATORS(UserCluster.OPERATOR, "operator");
 
@@ -106,6 +107,9 @@ class AuthorizationTest {
                 "EXEC",
                 "DISCARD",
                 "KV.UNORDERED",
+                "SLOWLOG GET -1",
+                "SLOWLOG LEN",
+                "KV.PROXYREPORT x",
                 "KV.REPLICAS a:1",
                 "DIRECT.CLOCK 0"),
             createRows(Grantees.ALL_BUT_READ_ONLY, "CLIENT LIST", "CLIENT KILL ID 999999"),
@@ -144,6 +148,7 @@ class AuthorizationTest {
                 "DIRECT.WRITE FRAME:a:{l}1+b:{l}1",
                 "KV.PUT a:{l}2 v WRITER w SEQ 1 LATEST b:{l}2"),
             createRows(Grantees.ANY_WRITER, "DIRECT.DICTIONARY x"),
+            createRows(Grantees.CLIENT_PASSWORD_OR_OPERATOR, "SLOWLOG RESET"),
             createRows(Grantees.PROXIES, "KV.USERS 0", "KV.AS reader KV.SCAN"))
         .flatMap(List::stream);
   }
@@ -197,6 +202,7 @@ class AuthorizationTest {
                 "GET /v1/node /v1/node",
                 "GET /v1/ring /v1/ring",
                 "GET /v1/locate",
+                "GET /v1/clients /v1/clients",
                 "GET /v1/repair/status",
                 "GET /v1/transfers",
                 "GET /v1/hosts/{id}/nodes",
@@ -204,6 +210,7 @@ class AuthorizationTest {
             createRows(
                 Grantees.OPERATORS,
                 "GET /v1/hot-keys",
+                "GET /v1/slow-log",
                 "GET /v1/process",
                 "POST /v1/process/restart",
                 "GET /v1/users",
@@ -289,7 +296,7 @@ class AuthorizationTest {
   @ParameterizedTest
   @MethodSource("listCommands")
   void grantsACommandOnlyToItsGrantees(Row row) throws IOException {
-    String[] arguments = row.request().split(" ");
+    String[] arguments = row.request().split(" ", -1);
     if (arguments[0].equals("DIRECT.WRITE")) {
       arguments[1] = cluster.encodeFrame(arguments[1].substring("FRAME:".length()).split(","));
     }

@@ -72,14 +72,15 @@ public final class StatusCommands {
     }
 
     /**
-     * A valid certificate, uneven zones or an absent node without copies make no restart unsafe.
-     * The health checks tolerate a replication lag, but one above {@code elapsedMs} may hide a
-     * write from before the command.
+     * A valid certificate, slow writes, uneven zones or an absent node without copies make no
+     * restart unsafe. The health checks tolerate a replication lag, but one above {@code elapsedMs}
+     * may hide a write from before the command.
      */
     static Set<String> listBlockingCodes(JsonNode status, long elapsedMs) {
       Set<String> codes = new LinkedHashSet<>(status.path("health").findValuesAsText("code"));
       codes.remove(HealthCode.CERTIFICATE_EXPIRING.name());
       codes.remove(HealthCode.NODE_ABSENT.name());
+      codes.remove(HealthCode.WRITES_SLOW.name());
       codes.remove(HealthCode.ZONE_REDUNDANCY_LOST.name());
       if (codes.isEmpty()
           && Stream.of("sync_lag_ms", "hint_age_ms")

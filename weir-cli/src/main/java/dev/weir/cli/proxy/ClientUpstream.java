@@ -6,6 +6,7 @@ import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.core.request.coordinator.ReadResult;
+import dev.weir.core.request.coordinator.RequestMetrics;
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.runtime.EventLoop;
@@ -26,6 +27,7 @@ import dev.weir.server.health.Readiness;
 import dev.weir.server.resp.Upstream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +53,16 @@ final class ClientUpstream implements Upstream {
   private final ClusterMonitor monitor;
   private final PendingRequests writes;
   private final PendingRequests reads;
+  private final RequestMetrics writeMetrics;
+  private final RequestMetrics readMetrics;
   private boolean isDraining;
 
   private ClientUpstream(EventLoop loop, ValueBudget budget, WeirClient client, Duration timeout) {
     this.loop = loop;
     this.client = client;
     monitor = new ClusterMonitor(client);
+    writeMetrics = new RequestMetrics(loop);
+    readMetrics = new RequestMetrics(loop);
     writes = new PendingRequests(loop, budget, timeout.toNanos());
     reads = new PendingRequests(loop, budget, timeout.toNanos());
   }
@@ -88,7 +94,7 @@ final class ClientUpstream implements Upstream {
           () -> sendWrite(request, receivedNanos, startNanos),
           outcome -> 0,
           deadlineStartNanos,
-          callback);
+          writeMetrics.wrapCallback(callback, receivedNanos, outcome -> outcome));
     }
   }
 
@@ -134,7 +140,7 @@ final class ClientUpstream implements Upstream {
                             ReadTime.INITIAL)),
         ClientUpstream::estimateResultBytes,
         deadlineStartNanos,
-        callback);
+        readMetrics.wrapCallback(callback, receivedNanos, ReadResult::source));
   }
 
   private static long estimateResultBytes(ReadResult result) {
@@ -194,6 +200,11 @@ final class ClientUpstream implements Upstream {
   @Override
   public int getAdmissionLimit() {
     return ADMISSION_LIMIT;
+  }
+
+  @Override
+  public Map<String, RequestMetrics> getRequestMetrics() {
+    return Map.of("write", writeMetrics, "read", readMetrics);
   }
 
   @Override

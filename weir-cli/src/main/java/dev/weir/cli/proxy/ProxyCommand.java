@@ -34,6 +34,12 @@ public final class ProxyCommand implements Callable<Integer> {
       description = "The host that cluster-mode clients connect to. Default: the --listen host.")
   @Nullable String advertise;
 
+  @Option(
+      names = "--metrics-listen",
+      paramLabel = "HOST:PORT",
+      description = "Serve /metrics over HTTP at this address.")
+  @Nullable String metricsListen;
+
   @Mixin UpstreamOptions upstream = new UpstreamOptions();
 
   @Override
@@ -56,6 +62,7 @@ public final class ProxyCommand implements Callable<Integer> {
         advertise == null ? address.host() : HostPort.parseHost("--advertise", advertise),
         settings,
         environment,
+        metricsListen == null ? null : HostPort.parse("--metrics-listen", metricsListen),
         (loop, budget) -> ClientUpstream.start(loop, budget, builder.build(), timeout));
   }
 }

@@ -44,15 +44,16 @@ class StatusCommandsTest {
   }
 
   @Test
-  void everyCodeExceptAnExpiringCertificateUnevenZonesAndARestoredNodeBlocksARestart() {
+  void everyCodeThatConcernsCopiesOrQuorumsBlocksARestart() {
     ObjectNode status = JsonNodeFactory.instance.objectNode();
     for (HealthCode code : HealthCode.values()) {
       status.withArray("health").addObject().put("code", code.name());
     }
 
     assertThat(StatusCommands.Status.listBlockingCodes(status, 0))
-        .hasSize(HealthCode.values().length - 3)
-        .doesNotContain("CERTIFICATE_EXPIRING", "ZONE_REDUNDANCY_LOST", "NODE_ABSENT");
+        .hasSize(HealthCode.values().length - 4)
+        .doesNotContain(
+            "CERTIFICATE_EXPIRING", "WRITES_SLOW", "ZONE_REDUNDANCY_LOST", "NODE_ABSENT");
   }
 
   /** The first reply has a lag of 9 s, which the nodes' own checks tolerate. */

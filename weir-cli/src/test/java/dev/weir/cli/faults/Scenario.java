@@ -89,6 +89,8 @@ abstract class Scenario {
         "weir.launcher", project.resolve("weir-cli/src/test/scripts/start-faulty-node").toString());
     environment.put("WEIR_LAUNCHER", project.resolve("bin/weir"));
     settings.put("fault_injection.enabled", "true");
+    // WRITES_SLOW would otherwise depend on the speed of the machine that runs the tests.
+    settings.put("slow_log.threshold_ms", "60000");
     disks = new Disks(directory, nodes);
   }
 

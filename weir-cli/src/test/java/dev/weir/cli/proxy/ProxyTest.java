@@ -557,6 +557,7 @@ class ProxyTest {
             options.advertisedHost(),
             options.settings(),
             options.environment(),
+            options.metricsListen(),
             (loop, budget) -> decorator.apply(loop, options.connector().apply(loop, budget))));
   }
 

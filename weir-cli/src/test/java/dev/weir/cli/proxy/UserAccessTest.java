@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.Main;
+import dev.weir.cli.api.AdminClient;
+import dev.weir.cli.api.NodeAddress;
+import dev.weir.cli.api.RequestRefusedException;
 import dev.weir.cli.local.Ports;
 import dev.weir.client.RefusedException;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import dev.weir.protocol.ErrorCode;
+import dev.weir.protocol.Slots;
 import dev.weir.protocol.WriteOutcome;
 import dev.weir.server.ProxyServer;
 import dev.weir.server.ServerOptions;
@@ -29,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +48,8 @@ import picocli.CommandLine;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(120)
 class UserAccessTest {
+  private static final String SLOW_LOG_SETTING = "slow_log.threshold_ms=200";
+
   private final int nodePort = Ports.findBasePort(5);
   private final int sharedProxyPort = nodePort + 30;
   private final int teamProxyPort = nodePort + 40;
@@ -54,7 +61,10 @@ class UserAccessTest {
   void startCluster(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
     List<String> overrides =
-        StorageSettings.SMALL_FOOTPRINT.entrySet().stream().map(Object::toString).toList();
+        Stream.concat(
+                StorageSettings.SMALL_FOOTPRINT.entrySet().stream().map(Object::toString),
+                Stream.of(SLOW_LOG_SETTING, "fault_injection.enabled=true"))
+            .toList();
     for (int index = 0; index < 3; index++) {
       servers.add(
           WeirServer.start(
@@ -84,7 +94,14 @@ class UserAccessTest {
       waitUntil(() -> !sendCommands(port, "client", probes).contains("UNAVAILABLE"));
       waitUntil(() -> sendCommands(port, "ingest").startsWith("+OK"));
     }
-    servers.add(0, startProxy(sharedProxyPort, "--password-file", writePassword("client")));
+    servers.add(
+        0,
+        startProxy(
+            sharedProxyPort,
+            "--metrics-listen",
+            "127.0.0.1:" + (sharedProxyPort + 1),
+            "--password-file",
+            writePassword("client")));
     servers.add(
         0,
         startProxy(
@@ -105,7 +122,9 @@ class UserAccessTest {
 
   private ProxyServer startProxy(int port, String... arguments) {
     var command = new ProxyCommand();
-    List<String> all = new ArrayList<>(List.of("--listen", "127.0.0.1:" + port, "--host", seed));
+    List<String> all =
+        new ArrayList<>(
+            List.of("--listen", "127.0.0.1:" + port, "--host", seed, "--set", SLOW_LOG_SETTING));
     all.addAll(List.of(arguments));
     new CommandLine(command).parseArgs(all.toArray(String[]::new));
     return ProxyServer.start(command.createOptions(Map.of()));
@@ -177,12 +196,15 @@ class UserAccessTest {
           .contains("-NOPERM")
           .doesNotContain("hidden");
     }
+    // A first page covers at least one partition, however slow the machine is.
+    String selection =
+        " MATCH vehicle:* SLOTS %1$d %1$d".formatted(Slots.getSlot("1".getBytes(UTF_8)));
     for (String command :
         List.of(
             "KV.RANGE 1",
-            "KV.SCAN MATCH vehicle:*",
-            "KV.CHANGES START MATCH vehicle:*",
-            "KV.CHANGES START MATCH vehicle:* BLOCK 5000")) {
+            "KV.SCAN" + selection,
+            "KV.CHANGES START" + selection,
+            "KV.CHANGES START BLOCK 5000" + selection)) {
       assertThat(sendCommands(port, "billing", command))
           .as(command)
           .contains("visible")
@@ -245,6 +267,68 @@ class UserAccessTest {
         .cause()
         .isInstanceOfSatisfying(
             RefusedException.class, it -> assertThat(it.getCode()).isEqualTo(ErrorCode.NOPERM));
+  }
+
+  @Test
+  void slowLogAndClientsNameAUserBehindAProxy() throws Exception {
+    String login = " --password-file " + writePassword("root");
+    setDiskFault("/v1/faults/disk-delay", Map.of("delay_ms", 300));
+    try {
+      for (int port : List.of(sharedProxyPort, nodePort)) {
+        sendCommands(
+            port, "billing", "CLIENT SETNAME job", "KV.PUT billing:slow v WRITER w SEQ " + port);
+      }
+    } finally {
+      setDiskFault("/v1/faults/clear", Map.of());
+    }
+
+    assertThat(sendCommands(sharedProxyPort, "billing", "SLOWLOG GET -1"))
+        .contains("KV.PUT", "billing:slow", "job");
+    assertThat(sendCommands(sharedProxyPort, "ingest", "SLOWLOG GET -1")).doesNotContain("billing");
+    String proxy = "127.0.0.1:" + sharedProxyPort;
+    waitUntil(
+        () ->
+            runCommand("clients" + login)
+                .matches("(?s).*billing +127.0.0.1 +job +" + proxy + " .*"));
+    assertThat(runCommand("slow-log --limit 1000" + login))
+        .containsPattern("proxy " + proxy + " +billing +127.0.0.1 +job .* KV.PUT +1 +billing:slow")
+        .containsPattern(" n0 +billing +127.0.0.1 +job .* KV.PUT +1 +billing:slow");
+  }
+
+  private void setDiskFault(String path, Map<String, ?> parameters) {
+    for (int index = 0; index < 3; index++) {
+      createHttpClient(nodePort + 10 * index, null, getPassword("root")).post(path, parameters);
+    }
+  }
+
+  private static AdminClient createHttpClient(int clientPort, String user, String password) {
+    return new AdminClient(
+        new NodeAddress("127.0.0.1", clientPort), Duration.ofSeconds(20), user, password, null);
+  }
+
+  @Test
+  void proxyShowsItsMetricsOnlyToAMonitor() throws Exception {
+    addUser("scraper", "--role monitor");
+    waitUntil(() -> sendCommands(sharedProxyPort, "scraper").startsWith("+OK"));
+    sendCommands(sharedProxyPort, "ingest", "KV.PUT vehicle:metric v");
+
+    assertThat(
+            createHttpClient(sharedProxyPort, "scraper", getPassword("scraper"))
+                .getBytes("/metrics", Map.of()))
+        .asString(UTF_8)
+        .contains(
+            "weir_user_requests_total{operation=\"write\",user=\"ingest\"} 1.0",
+            "weir_request_duration_seconds_bucket{operation=\"write\"",
+            "weir_requests_total{operation=\"write\",result=\"overloaded\"}",
+            "weir_client_connections",
+            "weir_proxy_ready");
+    for (AdminClient refused :
+        List.of(
+            createHttpClient(sharedProxyPort, null, null),
+            createHttpClient(sharedProxyPort, "ingest", getPassword("ingest")))) {
+      assertThatThrownBy(() -> refused.getBytes("/metrics", Map.of()))
+          .isInstanceOf(RequestRefusedException.class);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.weir.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Derives this node's {@link NodeActivity} from its components' counters.
@@ -31,6 +32,7 @@ public final class ActivityMonitor {
       new ArrayDeque<>(Collections.nCopies(SAMPLE_COUNT, RequestCounts.NONE));
 
   private LongSupplier shedCounter = () -> 0;
+  private Supplier<RequestLoad> loadSource = () -> RequestLoad.NONE;
 
   public ActivityMonitor(
       NodeContext context, Coordinator coordinator, Scheduler scheduler, PeerHealth health) {
@@ -56,6 +58,10 @@ public final class ActivityMonitor {
     shedCounter = counter;
   }
 
+  public void setLoadSource(Supplier<RequestLoad> source) {
+    loadSource = source;
+  }
+
   NodeActivity getActivity() {
     Coordinator.Status requests = coordinator.getStatus();
     SchedulerStatus background = scheduler.getStatus();
@@ -68,7 +74,8 @@ public final class ActivityMonitor {
         background.limitBytesPerSecond(),
         background.usedBytesPerSecond(),
         Math.max(background.writeLatencyMs(), getSyncLatencyMs()),
-        counts.subtractCounts(samples.getFirst()));
+        counts.subtractCounts(samples.getFirst()),
+        loadSource.get());
   }
 
   /** Writes avoid a slow disk, so only its probes and its pending sync still measure it. */

@@ -17,7 +17,8 @@ public record NodeActivity(
     long backgroundLimitBytesPerSecond,
     long backgroundUsedBytesPerSecond,
     double localWriteLatencyMs,
-    RequestCounts recentRequests) {
+    RequestCounts recentRequests,
+    RequestLoad load) {
   /** {@code shedCount} commands were refused before they were known to be writes or reads. */
   public record RequestCounts(
       long writeCount,

@@ -5,7 +5,9 @@ import dev.weir.core.admin.NodeActivity.RequestCounts;
 import dev.weir.core.cluster.dataloss.DataLossSummary;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -30,9 +32,39 @@ final class RequestChecks {
                 HealthCode.READS_FAILING,
                 "reads",
                 RequestCounts::readCount,
-                RequestCounts::failedReadCount))
+                RequestCounts::failedReadCount),
+            checkLatency(reports))
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  private static Optional<HealthCheck> checkLatency(Collection<NodeReport> reports) {
+    List<NodeReport> slowNodes =
+        reports.stream()
+            .filter(it -> it.activity().load().slowWrites() != null)
+            .sorted(Comparator.comparingDouble(it -> -getSlowWrites(it).share()))
+            .toList();
+    if (slowNodes.isEmpty()) {
+      return Optional.empty();
+    }
+    NodeReport slowest = slowNodes.get(0);
+    RequestLoad load = slowest.activity().load();
+    return Optional.of(
+        new HealthCheck(
+            HealthCode.WRITES_SLOW,
+            ("the write p99 has been over %d ms for 30 s on %s. On %s, %.0f%% of the writes are slower, slow requests"
+                    + " wait mostly %s, and the heaviest user is %s. Next: `weir clients` and `weir slow-log`")
+                .formatted(
+                    getSlowWrites(slowest).thresholdMs(),
+                    DataLossSummary.formatList(slowNodes.stream().map(NodeReport::name).toList()),
+                    slowest.name(),
+                    100 * getSlowWrites(slowest).share(),
+                    Objects.requireNonNull(load.slowestStage()).description,
+                    load.topUsers().get(0).user())));
+  }
+
+  private static RequestLoad.SlowWrites getSlowWrites(NodeReport report) {
+    return Objects.requireNonNull(report.activity().load().slowWrites());
   }
 
   private static Optional<HealthCheck> checkRequests(

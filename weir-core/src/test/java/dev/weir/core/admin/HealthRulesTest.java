@@ -86,7 +86,8 @@ class HealthRulesTest {
             name.equals("b") ? keyErrorOfB : null,
             repair,
             false,
-            new NodeActivity(0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE),
+            new NodeActivity(
+                0, 0, 0, 0, 0, 0, 0, NodeActivity.RequestCounts.NONE, RequestLoad.NONE),
             new CopyStatus(0L, 0L, false, 0, List.of()),
             name.equals("b") ? credentialsOfB : CredentialStatus.NONE,
             "1.0",
@@ -171,7 +172,7 @@ class HealthRulesTest {
   void silentMemberIsDown() {
     stopNode(1);
     assertOnlyCheck(
-        HealthCode.NODE_DOWN, NodeState.DOWN, "b.test:7400", "weir node remove b --force");
+        HealthCode.NODE_DOWN, NodeState.DOWN, "b.test:7400", "weir node replace b --with NEW_NAME");
   }
 
   @Test

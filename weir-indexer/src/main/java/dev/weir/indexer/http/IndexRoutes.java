@@ -9,12 +9,12 @@ import dev.weir.indexer.index.SpatialIndex;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.server.admin.DashboardRoutes;
 import dev.weir.server.auth.Authenticator;
-import dev.weir.server.config.Credentials;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.http.Access;
 import dev.weir.server.http.HttpCall;
 import dev.weir.server.http.HttpError;
 import dev.weir.server.http.HttpReply;
+import dev.weir.server.http.RequestGuard;
 import dev.weir.server.http.Router;
 import dev.weir.server.metrics.MetricSet;
 import java.util.List;
@@ -137,17 +137,8 @@ public record IndexRoutes(
         executor);
   }
 
-  /** An indexer needs no operator password, and its absence must not make the metrics public. */
   private CompletableFuture<HttpReply> readMetrics(HttpCall call) {
-    Credentials credentials = authenticator.getCredentials();
-    if (credentials.clientPassword().isSet()
-        && !credentials.operatorPassword().isSet()
-        && !call.caller().principal().isUser()) {
-      throw new HttpError(
-          401,
-          ErrorCode.NOAUTH.name(),
-          "this indexer has no operator password, so its metrics need a user with the role monitor");
-    }
+    RequestGuard.refuseAnonymousMonitor(call, authenticator);
     return completedFuture(encodeMetrics());
   }
 

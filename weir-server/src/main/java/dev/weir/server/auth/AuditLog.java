@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,7 +109,7 @@ public final class AuditLog {
   }
 
   void finishPeriod() {
-    for (AuditEvent group : periodCounts.keySet()) {
+    for (AuditEvent group : List.copyOf(periodCounts.keySet())) {
       Long count = periodCounts.remove(group);
       if (count != null && count > 1) {
         enqueueEntry(group, count - 1);

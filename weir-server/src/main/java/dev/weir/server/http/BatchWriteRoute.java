@@ -14,6 +14,8 @@ import dev.weir.server.data.JsonLineParser;
 import dev.weir.server.data.LineBuffer;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.WriteArguments;
+import dev.weir.server.load.RequestKind;
+import dev.weir.server.load.RequestTrace;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/kv}: what one line means. {@link BatchWriteStream} moves the lines. */
-record BatchWriteRoute(DataService service) implements Router.Handler {
+record BatchWriteRoute(DataService service, RouteTracer tracer) implements Router.Handler {
   static final Set<String> PARAMETER_NAMES = Set.of();
 
   private static final List<String> FIELD_NAMES =
@@ -78,6 +80,9 @@ record BatchWriteRoute(DataService service) implements Router.Handler {
 
   /** Runs on the node's event loop. The future completes when every line has its result. */
   CompletableFuture<Void> writeLines(HttpCall call, List<LineWrite> lines) {
+    RequestTrace trace = tracer.startTrace(call, RequestKind.WRITE, "POST /v1/kv");
+    WriteRequest first = lines.isEmpty() ? null : lines.get(0).request;
+    trace.setKeys(first == null ? new byte[0] : first.key().getBytes(), lines.size());
     for (LineWrite line : lines) {
       if (line.request == null) {
         continue;
@@ -91,7 +96,8 @@ record BatchWriteRoute(DataService service) implements Router.Handler {
       }
     }
     return CompletableFuture.allOf(
-        lines.stream().map(line -> line.completion).toArray(CompletableFuture<?>[]::new));
+            lines.stream().map(line -> line.completion).toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> trace.finishRequest(0));
   }
 
   private static WriteRequest readRequest(JsonLineParser parser) throws IOException {

@@ -14,6 +14,8 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
 import dev.weir.server.data.ScanArguments;
+import dev.weir.server.load.RequestKind;
+import dev.weir.server.load.RequestTrace;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -22,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/changes}: one page of the change feed, or server-sent events of one page each. */
-record ChangeRoute(DataService service, ValueBudget valueBudget) implements Route {
+record ChangeRoute(DataService service, ValueBudget valueBudget, RouteTracer tracer)
+    implements Route {
   static final String PATH = "/v1/changes";
 
   /** A closed connection is noticed at a write. */
@@ -75,6 +78,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
   private CompletableFuture<HttpReply> readPage(
       HttpCall call, ChangeQuery query, boolean isStream) {
     FieldSelection fields = DataRoutes.parseFields(call);
+    RequestTrace trace = tracer.startTrace(call, RequestKind.FEED_PAGE, "GET " + PATH);
     var reply = new CompletableFuture<HttpReply>();
     var callback =
         new ResultCallback<ChangeResult>() {
@@ -82,6 +86,7 @@ record ChangeRoute(DataService service, ValueBudget valueBudget) implements Rout
           public void onSuccess(ChangeResult page) {
             String cursor = call.getReadScope().encodeCursor(page.cursor());
             HttpReply json = describePage(page, cursor, fields);
+            trace.finishRequest(json.resultBytes());
             reply.complete(isStream ? describeEvent(query, page, cursor, json) : json);
           }
 

@@ -1,5 +1,8 @@
 package dev.weir.server.http;
 
+import static dev.weir.server.load.RequestKind.PAGE;
+import static dev.weir.server.load.RequestKind.READ;
+import static dev.weir.server.load.RequestKind.WRITE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -78,23 +81,44 @@ public final class DataRoutes {
     return FieldSelection.parseOption(call.parameters().get("fields"));
   }
 
-  public static void register(Router router, DataService service, ValueBudget valueBudget) {
+  public static void register(
+      Router router, DataService service, ValueBudget valueBudget, RouteTracer tracer) {
+    Route readKeys =
+        call ->
+            valueBudget.runWithReservation(
+                ValueBudget.Use.RESULT,
+                reservation -> new HttpBatchRead(service, call, reservation).readKeys());
     router
-        .addRoute("PUT", PATH, Access.CLIENT, call -> write(service, call, call.body()))
-        .addRoute("DELETE", PATH, Access.CLIENT, call -> write(service, call, null))
-        .addRoute("GET", PATH, Access.CLIENT, call -> read(service, call))
-        .addBatchWriteRoute("/v1/kv", new BatchWriteRoute(service))
-        .addListRoute(
-            "/v1/kv",
-            "key",
-            call ->
-                valueBudget.runWithReservation(
-                    ValueBudget.Use.RESULT,
-                    reservation -> new HttpBatchRead(service, call, reservation).readKeys()))
+        .addRoute(
+            "PUT",
+            PATH,
+            Access.CLIENT,
+            tracer.traceRoute(WRITE, "PUT /v1/kv", call -> write(service, call, call.body())))
+        .addRoute(
+            "DELETE",
+            PATH,
+            Access.CLIENT,
+            tracer.traceRoute(WRITE, "DELETE /v1/kv", call -> write(service, call, null)))
+        .addRoute(
+            "GET",
+            PATH,
+            Access.CLIENT,
+            tracer.traceRoute(READ, "GET /v1/kv", call -> read(service, call)))
+        .addBatchWriteRoute("/v1/kv", new BatchWriteRoute(service, tracer))
+        .addListRoute("/v1/kv", "key", tracer.traceRoute(READ, "GET /v1/kv", readKeys))
         .addRoute("GET", "/v1/hot-keys", Access.OPERATOR, call -> listHotKeys(service, call))
-        .addRoute("GET", "/v1/range/{tag}", Access.CLIENT, call -> readRange(service, call))
-        .addRoute("GET", "/v1/scan", Access.CLIENT, call -> scanKeys(service, call))
-        .addRoute("GET", ChangeRoute.PATH, Access.CLIENT, new ChangeRoute(service, valueBudget));
+        .addRoute(
+            "GET",
+            "/v1/range/{tag}",
+            Access.CLIENT,
+            tracer.traceRoute(PAGE, "GET /v1/range", call -> readRange(service, call)))
+        .addRoute(
+            "GET",
+            "/v1/scan",
+            Access.CLIENT,
+            tracer.traceRoute(PAGE, "GET /v1/scan", call -> scanKeys(service, call)))
+        .addRoute(
+            "GET", ChangeRoute.PATH, Access.CLIENT, new ChangeRoute(service, valueBudget, tracer));
   }
 
   private static CompletableFuture<HttpReply> write(

@@ -94,6 +94,19 @@ public final class RequestGuard {
         "the Authorization header must carry the " + name + ", or a user's name and password");
   }
 
+  /** A proxy or an indexer needs no operator password, whose absence must not make it public. */
+  public static void refuseAnonymousMonitor(HttpCall call, Authenticator authenticator) {
+    Credentials credentials = authenticator.getCredentials();
+    if (credentials.clientPassword().isSet()
+        && !credentials.operatorPassword().isSet()
+        && !call.caller().principal().isUser()) {
+      throw new HttpError(
+          401,
+          ErrorCode.NOAUTH.name(),
+          "this process has no operator password, so its metrics need a user with the role monitor");
+    }
+  }
+
   /** A browser attaches stored credentials to requests that another site's page makes. */
   private static void checkOrigin(String authority, HttpHeaders headers) {
     String origin = headers.get(HttpHeaderNames.ORIGIN);

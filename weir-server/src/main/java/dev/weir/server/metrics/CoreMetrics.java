@@ -79,10 +79,14 @@ record CoreMetrics(
         requests.inFlightCount(),
         "operation",
         operation);
+    addOutcomeMetrics(metrics, operation, requests.outcomeCounts());
+  }
+
+  static void addOutcomeMetrics(MetricSet metrics, String operation, Map<String, Long> counts) {
     // These start at 0, because rate() misses the increase that creates a series.
     Map<String, Long> outcomeCounts =
         new HashMap<>(Map.of(ErrorCode.UNAVAILABLE.name(), 0L, ErrorCode.OVERLOADED.name(), 0L));
-    outcomeCounts.putAll(requests.outcomeCounts());
+    outcomeCounts.putAll(counts);
     for (var outcome : outcomeCounts.entrySet()) {
       String[] labels = {"operation", operation, "result", formatLabel(outcome.getKey())};
       metrics.addCounter("weir_requests", "Coordinated requests.", outcome.getValue(), labels);

@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.server.load.RequestTrace;
 import org.jspecify.annotations.Nullable;
 
 /** One command, from its receipt until its reply is in the connection's output buffer. */
@@ -32,6 +33,9 @@ final class Call {
   int replyCount = 1;
 
   @Nullable ReplyWriter reply;
+
+  /** Set from the dispatch of a data command until its reply. */
+  @Nullable RequestTrace trace;
 
   Call(long unorderedIndex, DeadlinePolicy.Receipt receipt, int requestBytes) {
     this.unorderedIndex = unorderedIndex;

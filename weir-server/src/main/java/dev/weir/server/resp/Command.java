@@ -8,6 +8,9 @@ import dev.weir.server.auth.AuditEvent;
 import dev.weir.server.auth.Caller;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.load.RequestKind;
+import dev.weir.server.load.RequestLog;
+import dev.weir.server.load.RequestTrace;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,8 @@ enum Command {
   CLIENT(Kind.OTHER, Permission.AUTHENTICATED, 1, Integer.MAX_VALUE),
   KV_HOTKEYS(Kind.OTHER, Permission.READ_SOME_KEYS, 0, 0),
   KV_USERS(Kind.OTHER, Permission.PROXY, 1, 1),
+  KV_PROXYREPORT(Kind.OTHER, Permission.AUTHENTICATED, 1, 1),
+  SLOWLOG(Kind.OTHER, Permission.AUTHENTICATED, 1, 2),
   CLUSTER(Kind.OTHER, Permission.AUTHENTICATED, 1, 2),
   SELECT(Kind.OTHER, Permission.AUTHENTICATED, 1, 1),
   READONLY(Kind.OTHER, Permission.AUTHENTICATED, 0, 1),
@@ -104,6 +109,24 @@ enum Command {
     }
   }
 
+  /** Starts to time and count a command that {@link #accessesData}. */
+  RequestTrace startTrace(RequestLog log, Session session, Call call, byte[][] arguments) {
+    RequestKind requestKind =
+        switch (this) {
+          case KV_RANGE, KV_SCAN -> RequestKind.PAGE;
+          case KV_CHANGES, KV_AS -> RequestKind.FEED_PAGE;
+          default -> isWrite() ? RequestKind.WRITE : RequestKind.READ;
+        };
+    RequestTrace trace =
+        log.startRequest(
+            session.getClientId(), requestKind, wireName, call.receipt.deadlineStartNanos());
+    if (hasKey() && this != DIRECT_WRITE) {
+      boolean isBatch = this == KV_MGET || this == KV_MGETSTALE;
+      trace.setKeys(arguments[1], isBatch ? DataCommands.countMultiReadKeys(arguments) : 1);
+    }
+    return trace;
+  }
+
   String getLowerCaseName() {
     return wireName.toLowerCase(Locale.ROOT);
   }
@@ -123,6 +146,8 @@ enum Command {
    */
   boolean isExpensive(byte[][] arguments) {
     return this == KV_HOTKEYS
+        || this == KV_PROXYREPORT
+        || this == SLOWLOG
         || this == CLUSTER
         || (this == CLIENT
             && arguments.length > 1

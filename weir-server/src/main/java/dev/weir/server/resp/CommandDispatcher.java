@@ -9,6 +9,7 @@ import dev.weir.protocol.direct.WriteFrameDecoder;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.FieldSelection;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.load.RequestLog;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a command and gives it exactly one reply. Thread ownership: the event loop only. */
@@ -17,7 +18,8 @@ record CommandDispatcher(
     EndpointCommands endpoint,
     SessionCommands sessions,
     ClusterCommands cluster,
-    InfoCommand info) {
+    InfoCommand info,
+    RequestLog requestLog) {
 
   static final ReplyWriter AUTHENTICATION_REQUIRED =
       ReplyWriter.ofError(ErrorCode.NOAUTH, "Authentication required.");
@@ -126,6 +128,9 @@ record CommandDispatcher(
     if (session.isInTransaction && command != Command.MULTI) {
       throw new RequestException(TRANSACTION_MESSAGE);
     }
+    if (command.accessesData()) {
+      call.trace = command.startTrace(requestLog, session, call, arguments);
+    }
     command.checkPermission(session.caller, arguments);
     // Any node serves KV.SCAN, which may have no argument.
     byte[] routingKey = arguments[Math.min(1, arguments.length - 1)];
@@ -146,6 +151,7 @@ record CommandDispatcher(
           KV_CHANGES,
           KV_AS,
           KV_USERS,
+          KV_PROXYREPORT,
           KV_REPLICAS,
           KV_HOTKEYS ->
           endpoint.startCommand(session, call, command, arguments);
@@ -171,6 +177,7 @@ record CommandDispatcher(
       case SELECT -> SessionCommands.selectDatabase(arguments[1]);
       case CLUSTER -> cluster.startSubcommand(session, call, arguments);
       case INFO -> info.startInfo(session, call, arguments);
+      case SLOWLOG -> SlowLogCommand.runCommand(requestLog.getSlowLog(), session.caller, arguments);
       case MULTI, DISCARD -> ReplyWriter.OK;
       case EXEC ->
           (output, version) -> RespWriter.writeError(output, "EXECABORT " + TRANSACTION_MESSAGE);

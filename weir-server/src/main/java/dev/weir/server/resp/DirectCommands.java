@@ -20,6 +20,7 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.RequestException;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,9 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
       return ReplyWriter.ofBytes(reply.toByteArray());
     }
     var batch = new DirectWriteBatch(records.length);
+    int primaryCount = 0;
     for (FrameRecord record : records) {
+      primaryCount += service.getDirect().isPrimary(record.recipients()) ? 1 : 0;
       var key = new Key(record.key());
       service.getHotKeys().recordWrite(key);
       var request =
@@ -93,6 +96,9 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
               record.compressedValue());
       batch.addWrite(request, record.time(), record.recipients());
     }
+    Objects.requireNonNull(call.trace)
+        .setKeys(records[0].key(), records.length)
+        .setLocal(primaryCount);
     long receivedNanos = call.receipt.receivedNanos();
     service.recordFrame(
         records.length, records[records.length - 1].time().wallMs() - records[0].time().wallMs());
@@ -116,8 +122,10 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
     }
     var key = new Key(arguments[1]);
     service.getHotKeys().recordRead(key);
-    session.sequencer.submitOperation(
-        new Read(service, session, call, key, parseRole(arguments[2])));
+    DirectRole role = parseRole(arguments[2]);
+    Objects.requireNonNull(call.trace)
+        .setLocal(role == DirectRole.SECONDARY || role == DirectRole.FETCH ? 0 : 1);
+    session.sequencer.submitOperation(new Read(service, session, call, key, role));
     return null;
   }
 

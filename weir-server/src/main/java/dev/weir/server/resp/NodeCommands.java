@@ -12,6 +12,7 @@ import dev.weir.server.data.DataService;
 import dev.weir.server.data.HotKeys;
 import dev.weir.server.data.ReadScope;
 import dev.weir.server.data.RequestException;
+import dev.weir.server.load.ProxyReports;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,16 @@ final class NodeCommands implements EndpointCommands {
   private final DirectCommands direct;
   private final NodeClusterCommands cluster;
   private final UserDirectory users;
+  private final ProxyReports proxyReports;
 
   NodeCommands(
       EventLoop loop,
       DataService service,
       DataCommands data,
       NodeClusterCommands cluster,
-      UserDirectory users) {
+      UserDirectory users,
+      ProxyReports proxyReports) {
+    this.proxyReports = proxyReports;
     this.users = users;
     this.loop = loop;
     this.service = service;
@@ -55,6 +59,10 @@ final class NodeCommands implements EndpointCommands {
       case DIRECT_DICTIONARY -> direct.setDictionary(session, arguments[1]);
       case KV_RANGE, KV_SCAN, KV_CHANGES ->
           startPageRead(session, call, session.getPrincipal(), command, arguments);
+      case KV_PROXYREPORT -> {
+        proxyReports.addReport(session.caller, arguments[1]);
+        yield ReplyWriter.OK;
+      }
       case KV_AS -> startPageReadAsUser(session, call, arguments);
       case KV_USERS ->
           describeUsers(session, call, Arguments.parseInteger("version", arguments[1], 0));

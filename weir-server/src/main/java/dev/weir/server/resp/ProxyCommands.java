@@ -20,7 +20,8 @@ record ProxyCommands(EventLoop loop, Upstream upstream, DataCommands data)
           DIRECT_DICTIONARY,
           KV_HOTKEYS,
           KV_AS,
-          KV_USERS ->
+          KV_USERS,
+          KV_PROXYREPORT ->
           throw new RequestException(
               "a proxy stores no copy; send "
                   + Arguments.quoteArgument(arguments[0])

@@ -141,6 +141,10 @@ final class ReplyQueue {
       return;
     }
     call.reply = reply;
+    if (call.trace != null) {
+      call.trace.finishRequest(call.startedNanos, call.reservedBytes);
+      call.trace = null;
+    }
     if (call.unorderedIndex >= 0) {
       queue.add(call);
     }

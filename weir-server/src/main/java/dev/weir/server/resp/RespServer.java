@@ -14,6 +14,8 @@ import dev.weir.server.config.Tls;
 import dev.weir.server.data.DataBackend;
 import dev.weir.server.data.DataService;
 import dev.weir.server.health.HealthSource;
+import dev.weir.server.load.ProxyReports;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.loop.DescriptorLimits;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.EvictingChannelSet;
@@ -40,7 +42,7 @@ public final class RespServer {
   static final Setting<Long> OUTPUT_TIMEOUT_MS =
       Setting.ofLong("client.output_timeout_ms", 30_000, 100, 3_600_000);
   public static final List<Setting<?>> SETTINGS =
-      List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS);
+      List.of(MAX_CONNECTIONS, MAX_REPLY_BYTES, OUTPUT_TIMEOUT_MS, RequestLog.THRESHOLD_MS);
 
   static final long TICK_MS = 100;
   private static final long DRAIN_POLL_MS = 10;
@@ -59,7 +61,8 @@ public final class RespServer {
       Authenticator authenticator,
       NettyEventLoop loop,
       ValueBudget valueBudget,
-      Executor worker) {}
+      Executor worker,
+      RequestLog requestLog) {}
 
   private record Commands(DataCommands data, EndpointCommands endpoint, ClusterCommands cluster) {}
 
@@ -79,7 +82,11 @@ public final class RespServer {
   private long refusedConnectionCount;
 
   public static RespServer createForNode(
-      Context context, DataService service, Topology topology, HealthSource health) {
+      Context context,
+      DataService service,
+      Topology topology,
+      HealthSource health,
+      ProxyReports proxyReports) {
     Settings settings = context.settings();
     var data = new DataCommands(context.loop(), service);
     var cluster =
@@ -91,7 +98,12 @@ public final class RespServer {
         new Commands(
             data,
             new NodeCommands(
-                context.loop(), service, data, cluster, context.authenticator().getUsers()),
+                context.loop(),
+                service,
+                data,
+                cluster,
+                context.authenticator().getUsers(),
+                proxyReports),
             cluster),
         DirectMemoryLimits.of(settings),
         settings.get(Coordinator.MAX_WRITE_BYTES),
@@ -139,7 +151,8 @@ public final class RespServer {
             new SessionCommands(context.authenticator(), new ClientAdministration(connections)),
             commands.cluster(),
             new InfoCommand(
-                context.self(), loop, commands.cluster(), context.worker(), connections::size));
+                context.self(), loop, commands.cluster(), context.worker(), connections::size),
+            context.requestLog());
     var requestBudget = new RequestBudget(ProcessShare.getHeapBytes() / 8, valueBudget);
     resources =
         new ConnectionResources(

@@ -1,11 +1,14 @@
 package dev.weir.server.resp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Heartbeats;
 import dev.weir.protocol.RoutingNotice;
 import dev.weir.protocol.direct.ValueDictionary;
 import dev.weir.server.auth.Caller;
 import dev.weir.server.auth.Principal;
+import dev.weir.server.load.ClientId;
 import java.net.SocketAddress;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class Session {
   private static final int CREDIT_PER_WRITE = 32;
 
   private static final int MAX_WRITER_CREDIT = 1024;
+  private static final int MAX_LISTED_NAME_BYTES = 64;
 
   final long id;
   final long connectedNanos;
@@ -70,6 +74,7 @@ final class Session {
   long lastInputNanos;
   @Nullable Command lastCommand;
 
+  private @Nullable ClientId clientId;
   private boolean wasUnsuitable;
   private @Nullable ValueDictionary dictionary;
   private @Nullable Runnable dictionaryRelease;
@@ -109,6 +114,20 @@ final class Session {
 
   boolean isAuthenticated() {
     return getPrincipal().isAuthenticated();
+  }
+
+  ClientId getClientId() {
+    if (clientId == null) {
+      clientId =
+          ClientId.of(
+              caller, new String(name, 0, Math.min(name.length, MAX_LISTED_NAME_BYTES), UTF_8));
+    }
+    return clientId;
+  }
+
+  /** Call after a change of {@link #caller} or {@link #name}. */
+  void resetClientId() {
+    clientId = null;
   }
 
   Principal getPrincipal() {

@@ -62,6 +62,7 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
     }
     if (!principal.equals(previous)) {
       session.caller = session.caller.withPrincipal(principal);
+      session.resetClientId();
     }
     return principal.isAuthenticated() || !previous.isUser();
   }
@@ -87,6 +88,7 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
     }
     session.password = password;
     session.caller = session.caller.withPrincipal(principal);
+    session.resetClientId();
     session.failedAuthenticationCount = 0;
     return ReplyWriter.OK;
   }
@@ -217,5 +219,6 @@ record SessionCommands(Authenticator authenticator, ClientAdministration clients
       throw new RequestException("a connection name has at most " + MAX_NAME_BYTES + " bytes");
     }
     session.name = name;
+    session.resetClientId();
   }
 }

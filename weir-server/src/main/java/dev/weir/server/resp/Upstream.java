@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.core.request.coordinator.RequestMetrics;
 import dev.weir.core.request.coordinator.ResultCallback;
 import dev.weir.protocol.Reply;
 import dev.weir.server.auth.UserDirectory;
@@ -7,6 +8,7 @@ import dev.weir.server.data.DataBackend;
 import dev.weir.server.health.ClusterStatus;
 import dev.weir.server.health.Readiness;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster behind a proxy. Thread ownership: the event loop, except for {@link #close}. */
@@ -23,6 +25,9 @@ public interface Upstream extends DataBackend, AutoCloseable {
 
   /** Blocks once, and then keeps {@code users} current until the result is closed. */
   AutoCloseable startUserPolling(UserDirectory users);
+
+  /** Returns the outcomes and latencies by operation name. */
+  Map<String, RequestMetrics> getRequestMetrics();
 
   Readiness getReadiness();
 

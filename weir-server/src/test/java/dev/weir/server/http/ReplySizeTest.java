@@ -12,6 +12,7 @@ import dev.weir.server.auth.AuditLog;
 import dev.weir.server.auth.Caller;
 import dev.weir.server.auth.Principal;
 import dev.weir.server.data.DataService;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -39,7 +41,11 @@ class ReplySizeTest {
     var service =
         new DataService(
             loop, node.getCoordinator(), node.getDirect(), node.getRanges(), node.getChanges());
-    DataRoutes.register(router, service, new ValueBudget(1 << 30));
+    DataRoutes.register(
+        router,
+        service,
+        new ValueBudget(1 << 30),
+        new RouteTracer(host.getLoop(), new RequestLog(host.getLoop(), new Settings(Map.of()))));
   }
 
   private HttpReply sendRequest(String method, String uri) {

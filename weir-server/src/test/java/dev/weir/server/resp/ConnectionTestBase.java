@@ -8,6 +8,7 @@ import dev.weir.core.store.ValueBudget;
 import dev.weir.server.TestSupport;
 import dev.weir.server.auth.Authenticator;
 import dev.weir.server.config.Credentials;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 
 /**
@@ -67,7 +69,8 @@ abstract class ConnectionTestBase {
             new SessionCommands(
                 new Authenticator(() -> Credentials.UNSET), new ClientAdministration(List.of())),
             cluster,
-            info);
+            info,
+            new RequestLog(loop, new Settings(Map.of())));
     var deadlines = new DeadlinePolicy(MILLISECONDS.toNanos(1_500));
     var resources =
         new ConnectionResources(

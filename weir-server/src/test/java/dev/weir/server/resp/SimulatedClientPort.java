@@ -14,6 +14,8 @@ import dev.weir.server.auth.UserDirectory;
 import dev.weir.server.config.Credentials;
 import dev.weir.server.data.DataService;
 import dev.weir.server.health.ReadinessMonitor;
+import dev.weir.server.load.ProxyReports;
+import dev.weir.server.load.RequestLog;
 import dev.weir.server.loop.DirectMemoryLimits;
 import dev.weir.server.loop.NettyEventLoop;
 import dev.weir.sim.SimulatedCluster;
@@ -77,12 +79,19 @@ public final class SimulatedClientPort implements AutoCloseable {
             new ReplyBudget(192 << 20, 100, new DirectMemoryLimits(1 << 30), valueBudget),
             new CommandDispatcher(
                 data,
-                new NodeCommands(loop, service, data, clusterCommands, new UserDirectory()),
+                new NodeCommands(
+                    loop,
+                    service,
+                    data,
+                    clusterCommands,
+                    new UserDirectory(),
+                    new ProxyReports(loop::getNanos)),
                 new SessionCommands(
                     new Authenticator(() -> Credentials.UNSET),
                     new ClientAdministration(List.of())),
                 clusterCommands,
-                null),
+                null,
+                new RequestLog(loop, node.getContext().settings())),
             new DeadlinePolicy(
                 MILLISECONDS.toNanos(node.getContext().settings().get(Coordinator.TIMEOUT_MS))),
             new WriteWindows(

@@ -109,7 +109,7 @@ final class DirectBatchOperation {
   }
 
   private boolean isPrimary(Entry entry) {
-    return entry.recipients.replicaHashes().length > 0 && !isFallback(entry);
+    return service.isPrimary(entry.recipients);
   }
 
   private boolean acceptsHint(Placement placement, boolean isSpare) {

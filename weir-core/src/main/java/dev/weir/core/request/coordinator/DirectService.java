@@ -17,6 +17,7 @@ import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.NodeClock;
+import dev.weir.protocol.direct.Recipients;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -89,6 +90,11 @@ public final class DirectService {
     long stampMs = Math.max(now.stampMs() - MAX_SLEW_MS, now.horizonMs());
     var time = new DirectTime(stampMs, now.horizonMs(), now.wallMs());
     callback.onSuccess(new ClockSample(selfHash, time, isCooledDown(), isStarved.getAsBoolean()));
+  }
+
+  /** Returns whether this node is the one replica that counts a write with {@code recipients}. */
+  public boolean isPrimary(Recipients recipients) {
+    return recipients.replicaHashes().length > 0 && recipients.fallbackHash() != selfHash;
   }
 
   /** Stores {@code batch}, and runs {@code onCompletion} once, when every record has its result. */

@@ -155,7 +155,7 @@ public final class RequestMetrics {
     intervalStartNanos = nowNanos;
   }
 
-  Status getStatus(int inFlightCount) {
+  public Status getStatus(int inFlightCount) {
     Map<String, Long> counts = new LinkedHashMap<>();
     outcomeCounts.forEach((outcome, count) -> counts.put(outcome.name(), count[0]));
     return new Status(

@@ -4,6 +4,7 @@ const MAX_DETAILED_NODE_COUNT = 24;
 const MAX_TRANSFER_ROW_COUNT = 8;
 const MAX_HOST_ROW_COUNT = 12;
 const MAX_TASK_ROW_COUNT = 6;
+const MAX_USER_ROW_COUNT = 5;
 /** Equals HealthRules.STALLED_TRANSFER_IDLE_MS. */
 const STALLED_TRANSFER_IDLE_MS = 5_000;
 const CRITICAL_CODES = new Set(["NOT_JOINED", "DATA_LOSS", "WRITES_FAILING", "READS_FAILING", "PARTITIONS_UNAVAILABLE", "NODE_DOWN", "DISK_ERROR", "DISK_FULL", "CERTIFICATE_EXPIRED"]);
@@ -148,6 +149,20 @@ function renderHosts(hosts) {
   getElement("hosts").replaceChildren(createTable(["Host", "Zone", "Nodes", "Replicas", "Disk"], rows));
 }
 
+/** Each node reports only its few heaviest users, so the rates of the others are too low. */
+function renderLoad(nodes) {
+  const loads = nodes.map((node) => node.report?.activity.load).filter(Boolean);
+  const rates = [...groupBy(loads.flatMap((load) => load.top_users), (rate) => rate.user)]
+    .map(([user, group]) => ({ user, total: group.reduce((sum, rate) => sum + rate.requests_per_second, 0) }))
+    .sort((a, b) => b.total - a.total);
+  const rows = rates.slice(0, MAX_USER_ROW_COUNT).map(({ user, total }) => [user, formatNumber(total)]);
+  getElement("users").replaceChildren(rows.length > 0 ? createTable(["User", "Keys and pages/s"], rows) : createElement("p", "secondary", "No requests."));
+  const stages = [...groupBy(loads.filter((load) => load.slowest_stage), (load) => load.slowest_stage)].sort((a, b) => b[1].length - a[1].length);
+  getElement("slowest-stage").textContent = stages.length === 0
+    ? "no slow requests"
+    : `slowest stage: ${stages.map(([stage, group]) => `${stage} on ${group.length} of ${loads.length} nodes`).join(", ")}`;
+}
+
 function renderAutomaticActions(actions, absences) {
   const rows = [...actions].reverse().map(({ time_ms, node, kind }) => [new Date(time_ms).toLocaleString("en-GB"), node, kind.replaceAll("_", " ")]);
   const notes = [...groupBy(absences.filter((absence) => absence.obstacle), (absence) => absence.obstacle)].map(([obstacle, group]) =>
@@ -188,6 +203,7 @@ export function renderCluster(status) {
   renderHealth(status.health, status.address);
   renderTasks(status.tasks);
   renderNodes(status.nodes);
+  renderLoad(status.nodes);
   renderHosts(status.hosts);
   renderAutomaticActions(status.automatic_actions, status.absences);
 }
