@@ -27,7 +27,6 @@ class ReceivedPageTest {
     return writer.finishPage(null);
   }
 
-  /** A scan by time lists a key again if it changes between two steps. */
   @Test
   void acceptsSortedKeysWithARepetition() throws IOException {
     assertThat(new ReceivedPage(writePage(0, 1, 1, 2)).getEntries())

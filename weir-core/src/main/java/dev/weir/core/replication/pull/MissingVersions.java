@@ -99,7 +99,7 @@ final class MissingVersions {
         mostlyMissing.add(difference);
       }
     }
-    valueRanges = ScanRange.selectBuckets(mostlyMissing, difference -> true);
+    valueRanges = ScanRange.listExactRanges(mostlyMissing);
   }
 
   boolean lacksMuchOf(RunSummary run) {

@@ -51,28 +51,6 @@ final class PagePuller {
    */
   private static final int MAX_VALUE_BYTES_PER_CREDIT = 4;
 
-  /**
-   * Where the local tree differs from the source's. Both lists are sorted.
-   *
-   * @param historyRanges where its {@link HashTree#isHistory history} differs
-   */
-  record Difference(List<ScanRange> ranges, List<ScanRange> historyRanges) {
-    static Difference ofRanges(List<ScanRange> ranges) {
-      return new Difference(ranges, ranges);
-    }
-
-    static Difference ofBuckets(List<BucketDifference> differences, long fromMs) {
-      return new Difference(
-          ScanRange.coverBuckets(differences, fromMs),
-          ScanRange.selectBuckets(
-              differences, it -> !it.hasEqualHistory() && it.remote().endMs() > fromMs));
-    }
-
-    List<ScanRange> getRanges(RunSummary run) {
-      return run.hasOnlyHistory() ? historyRanges : ranges;
-    }
-  }
-
   private record Comparison(Difference difference, MissingVersions missing) {}
 
   private final PullSession session;
@@ -108,13 +86,13 @@ final class PagePuller {
         .get()
         .thenCompose(
             first -> {
-              session.setRemainingKeyCount(countKeys(first.difference().ranges()));
+              session.setRemainingKeyCount(countKeys(first.difference().scanRanges()));
               List<RunSummary> runs = new ArrayList<>();
               for (RunSummary run : source.runs()) {
                 if (isWorthReading(run, first, source.keyCount())) {
                   runs.add(run);
-                } else if (overlapsRun(first.difference().ranges(), run)) {
-                  pulledRunIds.add(run.id()); // Its history is equal.
+                } else if (overlapsRun(first.difference().scanRanges(), run)) {
+                  pulledRunIds.add(run.id()); // The trees show that none of its entries is missing.
                 }
               }
               return runs.isEmpty()
@@ -174,7 +152,7 @@ final class PagePuller {
   }
 
   private CompletableFuture<Void> scanRanges(Comparison comparison) {
-    List<ScanRange> ranges = comparison.difference().ranges();
+    List<ScanRange> ranges = comparison.difference().scanRanges();
     long streamCount =
         Math.min(ScanRange.PARALLEL_RANGE_COUNT, countKeys(ranges) / MIN_STREAM_KEY_COUNT + 1);
     return Futures.forEachItem(
@@ -194,8 +172,7 @@ final class PagePuller {
         !valueRanges.isEmpty(),
         includesValues ->
             new PageRequest.RangeEntries(
-                ranges,
-                comparison.difference().historyRanges(),
+                comparison.difference().withScanRanges(ranges),
                 includesValues ? valueRanges : List.of(),
                 List.copyOf(pulledRunIds)),
         metadataBytes + valueCount * PullProtocol.estimateKeyBytes(/* includesValues= */ true),

@@ -31,15 +31,10 @@ record PageRequest(
       implements Selection {}
 
   /**
-   * The keys of {@code ranges}, without the live entries of {@code skippedRunIds} and the history
-   * outside {@code historyRanges}. An entry comes with its values if its latest stamp is in {@code
-   * valueRanges}, and they fit.
+   * The keys of {@code difference}, without the live entries of {@code skippedRunIds}. An entry comes
+   * with its values if its latest stamp is in {@code valueRanges}, and they fit.
    */
-  record RangeEntries(
-      List<ScanRange> ranges,
-      List<ScanRange> historyRanges,
-      List<ScanRange> valueRanges,
-      List<Long> skippedRunIds)
+  record RangeEntries(Difference difference, List<ScanRange> valueRanges, List<Long> skippedRunIds)
       implements Selection {
     @Override
     public boolean includesValues() {
@@ -123,8 +118,7 @@ record PageRequest(
       RANGES.encode(run.ranges(), output);
       output.writeBoolean(run.includesValues());
     } else if (selection instanceof RangeEntries ranges) {
-      RANGES.encode(ranges.ranges(), output.writeByte(Kind.RANGES.ordinal()));
-      RANGES.encode(ranges.historyRanges(), output);
+      Difference.CODEC.encode(ranges.difference(), output.writeByte(Kind.RANGES.ordinal()));
       RANGES.encode(ranges.valueRanges(), output);
       RUN_IDS.encode(ranges.skippedRunIds(), output);
     } else {
@@ -137,9 +131,7 @@ record PageRequest(
       case RUN ->
           new RunEntries(Wire.readVarLong(input), RANGES.decode(input), input.readBoolean());
       case RANGES ->
-          new RangeEntries(
-              RANGES.decode(input),
-              RANGES.decode(input),
+          new RangeEntries(Difference.CODEC.decode(input),
               RANGES.decode(input),
               RUN_IDS.decode(input));
       case KEYS -> new KeyEntries(KEYS.decode(input));

@@ -1,5 +1,6 @@
 package dev.weir.core.replication.pull;
 
+import java.util.HashSet;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Rpc;
@@ -134,6 +135,7 @@ final class PageSource {
     private final long maxBytes;
     private final long startNanos = context.loop().getNanos();
     private final List<KeyEntry> entries = new ArrayList<>();
+    private final Set<Key> listedKeys = new HashSet<>();
     private ScanCursor cursor;
     private @Nullable String readError;
     private long costBytes;
@@ -159,7 +161,7 @@ final class PageSource {
     }
 
     private boolean hasEnded() {
-      return cursor.rangeIndex() >= selection.ranges().size();
+      return cursor.rangeIndex() >= selection.difference().scanRanges().size();
     }
 
     /** A slow step ends the page, so that the steps of a slow disk do not add up to a timeout. */
@@ -191,7 +193,7 @@ final class PageSource {
     private CompletableFuture<List<KeyEntry>> listKeys(int keyLimit) {
       int rangeIndex = cursor.rangeIndex();
       return selection
-          .ranges()
+          .difference().scanRanges()
           .get(rangeIndex)
           .scanPage(store, request.partitionIndex(), cursor.rangeCursor(), keyLimit, skippedRunIds)
           .thenApply(
@@ -209,8 +211,8 @@ final class PageSource {
       long valueBytes = 0;
       for (KeyEntry entry : listed) {
         KeyState state = entry.state();
-        if (HashTree.isHistory(state)
-            && !ScanRange.containsEntry(selection.historyRanges(), entry)) {
+        // A scan by time lists a key again for each checkpoint that has changed it.
+        if (!selection.difference().mayInclude(entry) || !listedKeys.add(entry.key())) {
           continue;
         }
         costBytes += PullProtocol.computeTransferCost(entry.key(), state) - state.getValueBytes();

@@ -1,7 +1,6 @@
 package dev.weir.core.replication.pull;
 
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.pull.PagePuller.Difference;
 import dev.weir.core.replication.pull.PullProtocol.Description;
 import dev.weir.core.replication.pull.PullProtocol.FinishResponse;
 import dev.weir.core.replication.pull.PullProtocol.SourceState;

@@ -58,7 +58,7 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   /** For the same reason, a long difference is split only as far as it is listed in parallel. */
   static final int PARALLEL_RANGE_COUNT = 4;
 
-  /** Returns ranges over the sorted {@code differences}, cut off below {@code fromMs}. */
+  /** Returns ranges over the sorted {@code differences}, which end after {@code fromMs}, from there on. */
   static List<ScanRange> coverBuckets(List<BucketDifference> differences, long fromMs) {
     List<ScanRange> ranges = new ArrayList<>();
     long totalKeyCount =
@@ -66,9 +66,6 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     long maxKeyCount = Math.max(MAX_JOINED_KEY_COUNT, totalKeyCount / PARALLEL_RANGE_COUNT);
     for (BucketDifference difference : differences) {
       BucketDigest bucket = difference.remote();
-      if (bucket.endMs() <= fromMs) {
-        continue;
-      }
       long firstMs = Math.max(fromMs, bucket.startMs());
       long keyCount = difference.countListedVersions();
       int last = ranges.size() - 1;
@@ -82,14 +79,10 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
     return ranges;
   }
 
-  /** Returns ranges over exactly the sorted {@code differences} that {@code filter} accepts. */
-  static List<ScanRange> selectBuckets(
-      List<BucketDifference> differences, Predicate<BucketDifference> filter) {
+  /** Returns ranges over the sorted {@code differences}, and over no other bucket. */
+  static List<ScanRange> listExactRanges(List<BucketDifference> differences) {
     List<ScanRange> ranges = new ArrayList<>();
     for (BucketDifference difference : differences) {
-      if (!filter.test(difference)) {
-        continue;
-      }
       long firstMs = difference.remote().startMs();
       long keyCount = difference.countListedVersions();
       int last = ranges.size() - 1;

@@ -44,7 +44,7 @@ final class VerifyTask {
   }
 
   private CompletableFuture<Void> listRanges(List<ScanRange> ranges) {
-    var selection = new PageRequest.RangeEntries(ranges, ranges, List.of(), List.of());
+    var selection = new PageRequest.RangeEntries(Difference.ofRanges(ranges), List.of(), List.of());
     return ranges.isEmpty()
         ? CompletableFuture.completedFuture(null)
         : Futures.repeatUntilDone(session.context.loop(), () -> listPage(selection));
