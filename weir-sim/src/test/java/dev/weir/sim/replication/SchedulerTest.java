@@ -254,7 +254,7 @@ class SchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"CATCH_UP, 7, 9", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
+  @CsvSource({"CATCH_UP, 31, 33", "TRANSFER, 0, 1", "REBUILD, 0, 1"})
   void keepsOnlyRecoveryAboveFloorWhileLoopLags(WorkClass workClass, long minMib, long maxMib) {
     startScheduler(Map.of());
     startForegroundWrites();
@@ -350,7 +350,7 @@ class SchedulerTest {
     startBackgroundWork(WorkClass.CATCH_UP);
     measureFor(Duration.ofSeconds(3));
     measureFor(Duration.ofSeconds(10));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 4 * MIB);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(10 * 16 * MIB);
   }
 
   @Test
@@ -423,7 +423,7 @@ class SchedulerTest {
     measureFor(Duration.ofSeconds(2));
 
     measureFor(Duration.ofSeconds(5));
-    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(5 * 7 * MIB);
+    assertThat(completedBytes.get(WorkClass.CATCH_UP)).isGreaterThan(5 * 24 * MIB);
   }
 
   @ParameterizedTest
