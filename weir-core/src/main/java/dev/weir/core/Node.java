@@ -32,11 +32,9 @@ import dev.weir.core.replication.Repair;
 import dev.weir.core.replication.catchup.LossRecords;
 import dev.weir.core.replication.hint.DisplacedHandoff;
 import dev.weir.core.replication.hint.Handoff;
-import dev.weir.core.replication.hint.HintReceiver;
 import dev.weir.core.replication.hint.TargetDelivery;
 import dev.weir.core.replication.scheduler.QuorumRole;
 import dev.weir.core.replication.scheduler.Scheduler;
-import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.request.backup.BackupCoordinator;
 import dev.weir.core.request.backup.BackupReplica;
 import dev.weir.core.request.backup.DeliveryCheck;
@@ -90,7 +88,6 @@ public final class Node {
   private final Repair repair;
   private final TransferExecutor transfers;
 
-  private final HintReceiver hintReceiver;
   private final Handoff handoff;
   private final Replica replica;
   private final Coordinator coordinator;
@@ -130,7 +127,6 @@ public final class Node {
     transfers =
         new TransferExecutor(context, topology, repair, operations, lastCopies::isTrackingLoss);
 
-    hintReceiver = new HintReceiver(context, repair.getDeliveries());
     replica =
         new Replica(
             context,
@@ -216,10 +212,6 @@ public final class Node {
     repair.getInSyncReporter().start(poller::isWorking, operations::changeInSyncReplicas);
     transfers.start();
 
-    hintReceiver.start(
-        (partitionIndex, source, entries) ->
-            repair.getPuller().fetchMissing(partitionIndex, source, entries, WorkClass.HANDOFF),
-        repair.getPuller()::fetchDisplaced);
     Futures.detachFuture(
         context.loop(),
         clockSampler

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Fuzzer;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.net.Messenger;
-import dev.weir.core.replication.pull.HintOffer;
+import dev.weir.core.replication.pull.KeyOffer;
 import dev.weir.core.request.backup.BackupPage;
 import dev.weir.core.request.backup.RestoreCheck;
 import dev.weir.core.request.backup.RestorePage;
@@ -90,8 +90,8 @@ class FrameFuzzTest {
                 .rpc()
                 .call(
                     cluster.getHost(1).getId(),
-                    HintOffer.METHOD,
-                    new HintOffer(0, List.of()),
+                    KeyOffer.METHOD,
+                    new KeyOffer(0, List.of()),
                     10_000));
     mergeSkippedWrite(fixture);
     runReadRepairAndCorrection(new RepairFixture(RepairFixture.configureThreeNodes()));

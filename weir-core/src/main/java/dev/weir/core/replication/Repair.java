@@ -1,5 +1,6 @@
 package dev.weir.core.replication;
 
+import dev.weir.core.replication.pull.OfferReceiver;
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
@@ -91,6 +92,7 @@ public final class Repair {
     sync.start();
     lossDetection.start();
     deliveries.start();
+    new OfferReceiver(context, sync, deliveries).start();
     catchUp.start();
     context.store().setCatchUpCheck(this::needsMissingWrites);
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Node;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.hint.HandoffStatus;
-import dev.weir.core.replication.pull.HintOffer;
+import dev.weir.core.replication.pull.KeyOffer;
 import dev.weir.core.store.KeyEntry;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
@@ -378,9 +378,9 @@ class HandoffTest {
     cluster.runFor(ONE_SECOND);
     int partitionIndex = cluster.getPlacement(KEY).partitionIndex();
     var entry = new KeyEntry(Key.of(KEY), owner.getStore().getState(partitionIndex, Key.of(KEY)));
-    var offer = new HintOffer(partitionIndex, Collections.nCopies(256, entry));
+    var offer = new KeyOffer(partitionIndex, Collections.nCopies(256, entry));
     Function<Node, CompletableFuture<Long>> sendOffer =
-        node -> node.getContext().rpc().call(owner.getId(), HintOffer.METHOD, offer, 10_000);
+        node -> node.getContext().rpc().call(owner.getId(), KeyOffer.METHOD, offer, 10_000);
     owner.getDisk().setCondition(SimulatedDisk.Condition.STALLED);
     var calls =
         IntStream.range(0, 100).mapToObj(i -> cluster.submitCall(fallback, sendOffer)).toList();

@@ -3,7 +3,7 @@ package dev.weir.core.replication.hint;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.replication.pull.Deliveries;
-import dev.weir.core.replication.pull.HintOffer;
+import dev.weir.core.replication.pull.KeyOffer;
 import dev.weir.core.replication.scheduler.Scheduler;
 import dev.weir.core.replication.scheduler.WorkClass;
 import dev.weir.core.ring.ClusterView;
@@ -140,10 +140,10 @@ public final class DisplacedHandoff {
 
   /** Returns whether {@code scan} is complete. */
   private CompletableFuture<Boolean> offerPage(Destination destination, Scan scan, ScanPage page) {
-    var offer = new HintOffer(destination.partitionIndex(), page.entries());
+    var offer = new KeyOffer(destination.partitionIndex(), page.entries());
     return context
         .rpc()
-        .call(destination.owner(), HintOffer.DISPLACED_METHOD, offer, HintOffer.TIMEOUT_MS)
+        .call(destination.owner(), KeyOffer.DISPLACED_METHOD, offer, KeyOffer.TIMEOUT_MS)
         .thenApply(
             epoch -> {
               if (epoch == Deliveries.NOT_AN_OWNER) {

@@ -2,7 +2,7 @@ package dev.weir.core.replication.hint;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.pull.HintOffer;
+import dev.weir.core.replication.pull.KeyOffer;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
@@ -75,9 +75,9 @@ public final class HeldHintScan {
         .rpc()
         .callAll(
             partition.owners,
-            HintOffer.METHOD,
-            new HintOffer(partition.index, held),
-            HintOffer.TIMEOUT_MS)
+            KeyOffer.METHOD,
+            new KeyOffer(partition.index, held),
+            KeyOffer.TIMEOUT_MS)
         .thenApply(
             epochs -> {
               if (Collections.frequency(epochs.values(), partition.placement.epoch())

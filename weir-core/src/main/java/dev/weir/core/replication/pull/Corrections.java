@@ -88,8 +88,8 @@ final class Corrections {
             states -> {
               page.subList(0, states.size()).forEach(keys::remove);
               return source.callMethod(
-                  HintOffer.METHOD,
-                  new HintOffer(partitionIndex, KeyEntry.listEntries(page, states)));
+                  KeyOffer.METHOD,
+                  new KeyOffer(partitionIndex, KeyEntry.listEntries(page, states)));
             })
         .thenApply(
             epoch -> {

@@ -53,12 +53,9 @@ public final class PartitionPuller {
   private final EntryFetcher recoveryFetcher;
   private final EntryFetcher routineFetcher;
   private final EntryFetcher watermarkFetcher;
-  private final EntryFetcher displacedFetcher;
 
   private final Map<Integer, PartitionRepair> repairs = new TreeMap<>();
   private final Map<SlotKey, SourceSlots> slots = new HashMap<>();
-  private final Map<WorkClass, CompletableFuture<Void>> queuedSyncs =
-      new EnumMap<>(WorkClass.class);
   private long interruptionExpiryNanos;
 
   public PartitionPuller(RepairContext context) {
@@ -67,7 +64,6 @@ public final class PartitionPuller {
     this.recoveryFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
     this.routineFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
     this.watermarkFetcher = new EntryFetcher(context, PullProtocol.MEMBER_FETCH);
-    this.displacedFetcher = new EntryFetcher(context, PullProtocol.DISPLACED_FETCH);
     this.interruptionExpiryNanos = context.loop().getNanos();
   }
 
@@ -91,54 +87,6 @@ public final class PartitionPuller {
     EntryFetcher fetcher = getFetcher(options.workClass());
     var goal = new PullGoal(source, options, session -> new PullTask(session, fetcher).runSync());
     return addGoal(partitionIndex, goal);
-  }
-
-  /**
-   * Makes this node durably hold, or have replaced, {@code entries}, which are states without
-   * values. It fetches from {@code source}, which need not be a replica, only those that it lacks.
-   */
-  public CompletableFuture<Void> fetchMissing(
-      int partitionIndex, NodeId source, List<KeyEntry> entries, WorkClass workClass) {
-    var target =
-        new EntryFetcher.Target(createClient(source, workClass), partitionIndex, workClass);
-    return fetchPages(getFetcher(workClass), target, entries, (entry, local) -> {});
-  }
-
-  /**
-   * As {@link #fetchMissing}, from a displaced process. That cannot reach its successor, and the
-   * watermark does not wait for it, so a backfill passes on whatever was missing here.
-   */
-  public CompletableFuture<Void> fetchDisplaced(
-      int partitionIndex, NodeId source, List<KeyEntry> entries) {
-    var target =
-        new EntryFetcher.Target(
-            createClient(source, WorkClass.HANDOFF), partitionIndex, WorkClass.HANDOFF);
-    boolean[] hasMissingEntry = {false};
-    return fetchPages(
-            displacedFetcher,
-            target,
-            entries,
-            (entry, local) ->
-                hasMissingEntry[0] |= displacedFetcher.isMissing(target, entry, local))
-        .whenComplete(
-            (result, failure) -> {
-              if (hasMissingEntry[0]) {
-                context.partitions().requestBackfill(partitionIndex);
-              }
-            });
-  }
-
-  private CompletableFuture<Void> fetchPages(
-      EntryFetcher fetcher,
-      EntryFetcher.Target target,
-      List<KeyEntry> entries,
-      BiConsumer<KeyEntry, KeyState> observer) {
-    return Futures.forEachItem(
-            context.loop(),
-            EntryFetcher.splitIntoPages(entries),
-            2,
-            page -> fetcher.fetchMissing(target, page, observer))
-        .thenCompose(result -> syncStore(target.workClass()));
   }
 
   /** Returns the metadata that {@code owner} has of a prefix of {@code keys}. */
@@ -274,32 +222,11 @@ public final class PartitionPuller {
     return isRecovery ? RECOVERY_SLOT_COUNT : SLOT_COUNT;
   }
 
-  /**
-   * Callers share a sync that has not started, so that offers do not fill the scheduler's slots.
-   */
-  private CompletableFuture<Void> syncStore(WorkClass workClass) {
-    CompletableFuture<Void> queued = queuedSyncs.get(workClass);
-    if (queued == null) {
-      queued =
-          context
-              .scheduler()
-              .submit(
-                  workClass,
-                  0,
-                  () -> {
-                    queuedSyncs.remove(workClass);
-                    return context.store().sync();
-                  });
-      queuedSyncs.put(workClass, queued);
-    }
-    return queued;
-  }
-
-  private SourceClient createClient(NodeId source, WorkClass workClass) {
+  SourceClient createClient(NodeId source, WorkClass workClass) {
     return new SourceClient(context.node(), source, credits.getAccount(source, workClass));
   }
 
-  private EntryFetcher getFetcher(WorkClass workClass) {
+  EntryFetcher getFetcher(WorkClass workClass) {
     if (workClass == WorkClass.WATERMARK) {
       return watermarkFetcher;
     }

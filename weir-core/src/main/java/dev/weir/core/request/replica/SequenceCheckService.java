@@ -2,7 +2,7 @@ package dev.weir.core.request.replica;
 
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
-import dev.weir.core.replication.pull.HintOffer;
+import dev.weir.core.replication.pull.KeyOffer;
 import dev.weir.core.request.replica.ReplicaProtocol.ContextCheck;
 import dev.weir.core.request.replica.ReplicaProtocol.ContextReply;
 import dev.weir.core.request.replica.ReplicaProtocol.SequenceReply;
@@ -162,8 +162,8 @@ public final class SequenceCheckService {
                 placement.listQuorumMembers().stream()
                     .filter(node -> !node.equals(context.selfId()))
                     .toList(),
-                HintOffer.METHOD,
-                new HintOffer(placement.partitionIndex(), List.of(entry)),
+                KeyOffer.METHOD,
+                new KeyOffer(placement.partitionIndex(), List.of(entry)),
                 OFFER_TIMEOUT_MS)
             .whenComplete((epochs, failure) -> pendingOfferCount--));
   }

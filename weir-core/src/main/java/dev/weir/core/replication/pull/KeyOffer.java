@@ -8,18 +8,18 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 
-/** The metadata of some keys that the sender holds and that an owner may lack. */
-public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
+/** The metadata of some keys that the sender holds and that an owner may lack. It serves where no cursor can: for single keys, and for a displaced process, which is no source of syncs. */
+public record KeyOffer(int partitionIndex, List<KeyEntry> entries) {
   /** Lets a recipient that is throttled to its floor fetch the offers of several senders. */
   public static final long TIMEOUT_MS = 10_000;
 
   private static final Codec<List<KeyEntry>> ENTRIES_CODEC = Codec.listOf(KeyEntry.METADATA_CODEC);
 
   /** Answered with the recipient's durable placement epoch, once it durably holds every entry. */
-  public static final RpcMethod<HintOffer, Long> METHOD =
+  public static final RpcMethod<KeyOffer, Long> METHOD =
       new RpcMethod<>(
           81,
-          "hint offer",
+          "repair.offer",
           TrafficClass.BACKGROUND,
           MessageSafety.REPAIR,
           MessageSafety.REPAIR,
@@ -28,14 +28,14 @@ public record HintOffer(int partitionIndex, List<KeyEntry> entries) {
                 Wire.writeVarLong(output, offer.partitionIndex);
                 ENTRIES_CODEC.encode(offer.entries, output);
               },
-              input -> new HintOffer(Wire.readVarInt(input), ENTRIES_CODEC.decode(input))),
+              input -> new KeyOffer(Wire.readVarInt(input), ENTRIES_CODEC.decode(input))),
           Codec.of((epoch, output) -> Wire.writeVarLong(output, epoch), Wire::readVarLong));
 
   /** As {@link #METHOD}, for the offers of a displaced process. */
-  public static final RpcMethod<HintOffer, Long> DISPLACED_METHOD =
+  public static final RpcMethod<KeyOffer, Long> DISPLACED_METHOD =
       new RpcMethod<>(
           70,
-          "displaced offer",
+          "repair.offer_displaced",
           TrafficClass.BACKGROUND,
           MessageSafety.DISPLACED_CONTROL,
           MessageSafety.REPLICA_DATA,
