@@ -29,6 +29,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [Hash trees by time](anti-entropy.md), and [one repair owner per partition](partition-repair.md) | |
 | [One replication stream](replication-stream.md) | The offers of single [hints](hints.md), and the separate path for [shipping runs](run-shipping.md) |
 | [A starved node puts recovery first](starved-node.md) | The three windows per source, and the limits of [a starved catch-up](starved-catch-up.md) |
+| [A digest of history, and the breakdown of a catch-up](catch-up-breakdown.md) | Listing whole buckets |
 | [Loop slices and rate rules](background-slices.md) | The admission of steps in the [first scheduler](background-scheduler.md) |
 | [The upgrade is a network partition](zone-upgrade.md) | [The rolling upgrade](rolling-upgrade.md) and its feature gates |
 | [Checks before a membership change](membership-checks.md) | |

@@ -44,7 +44,11 @@ final class PageSource {
   /** A page ends once it has no room for this many keys of the size that it has had so far. */
   private static final int MIN_STEP_KEY_COUNT = 16;
 
-  private static final long MAX_FILL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /**
+   * A step takes several passes of the event loop. A page that ends early has still held all its
+   * credits, so a shorter time would limit the rate of a busy source.
+   */
+  private static final long MAX_FILL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The position of a scan within a list of ranges. */
   private record ScanCursor(int rangeIndex, byte @Nullable [] rangeCursor) {
@@ -136,6 +140,7 @@ final class PageSource {
     private final long startNanos = context.loop().getNanos();
     private final List<KeyEntry> entries = new ArrayList<>();
     private final Set<Key> listedKeys = new HashSet<>();
+    private final List<CompletableFuture<Void>> valueLoads = new ArrayList<>();
     private ScanCursor cursor;
     private @Nullable String readError;
     private long costBytes;
@@ -151,6 +156,7 @@ final class PageSource {
 
     CompletableFuture<Response> readPage() {
       return addKeys()
+          .thenCompose(unused -> Futures.awaitAll(valueLoads))
           .thenCompose(unused -> packPage(entries))
           .thenApply(
               page ->
@@ -167,13 +173,13 @@ final class PageSource {
     /** A slow step ends the page, so that the steps of a slow disk do not add up to a timeout. */
     private CompletableFuture<Void> addKeys() {
       long keyBytes =
-          entries.isEmpty()
+          listedKeys.isEmpty()
               ? PullProtocol.estimateKeyBytes(selection.includesValues())
-              : costBytes / entries.size();
+              : costBytes / listedKeys.size();
       long keyLimit = Math.min(ScanRange.MAX_PAGE_KEY_COUNT, (maxBytes - costBytes) / keyBytes);
       boolean isFull =
           keyLimit < MIN_STEP_KEY_COUNT
-              || entries.size() >= MAX_SCAN_KEY_COUNT
+              || listedKeys.size() >= MAX_SCAN_KEY_COUNT
               || stepCount == MAX_STEP_COUNT
               || context.loop().getNanos() - startNanos > MAX_FILL_NANOS;
       if (hasEnded() || (stepCount > 0 && isFull)) {
@@ -186,7 +192,7 @@ final class PageSource {
               stepKeyCount * PullProtocol.METADATA_COST_BYTES,
               () -> listKeys(stepKeyCount),
               listed -> listed.size() * PullProtocol.METADATA_COST_BYTES)
-          .thenCompose(this::addEntries)
+          .thenAccept(this::addEntries)
           .thenCompose(unused -> addKeys());
     }
 
@@ -206,7 +212,8 @@ final class PageSource {
               });
     }
 
-    private CompletableFuture<Void> addEntries(List<KeyEntry> listed) {
+    /** The values load while the next keys are listed. */
+    private void addEntries(List<KeyEntry> listed) {
       List<KeyEntry> selected = new ArrayList<>();
       long valueBytes = 0;
       for (KeyEntry entry : listed) {
@@ -226,9 +233,11 @@ final class PageSource {
           entries.add(entry);
         }
       }
-      return selected.isEmpty()
-          ? CompletableFuture.completedFuture(null)
-          : addValues(selected, valueBytes);
+      if (!selected.isEmpty()) {
+        CompletableFuture<Void> load = addValues(selected, valueBytes);
+        valueLoads.add(load);
+        Futures.detachFuture(context.loop(), load);
+      }
     }
 
     /** An entry whose value is unreadable goes without it, and the puller's fetch reports that. */
