@@ -38,11 +38,24 @@ So the node mostly waited for its windows, and three quarters of all listed keys
 | A peer that is behind and lacks more keys than its surplus is not pulled from | A rebooted node has old versions that its peers have replaced, and its summary lacks the buckets of the outage. It looked ahead. | One peer lists 21 keys of the rebooted node, instead of 103,000. |
 | Values are estimated for history and other keys apart, and in proportion | Each bucket's deficit was reduced by all writes since the description, so latest states came as metadata, and then by key. | 2,000 keys need a second request, instead of 60,000. |
 | A response returns its unused credits | A scan reserves 1 MiB for values that compress to 84 KB. | A scan's page waits 0.27 s instead of 0.77. |
-| A scan omits the gaps between differing buckets, and repeats no key within a page | The second source sent about 900 keys of a partition for 15 missing ones. | EFFECT_EXACT |
-| The least rate of recovery is 32 MiB/s instead of 8 | Steal time alone keeps a source's delay above the latency limit, so the least rate is its usual one. A starved node misses 12 MiB/s, and barely gained. | EFFECT_FLOOR |
+| A scan omits the gaps between differing buckets, and repeats no key within a page | The second source sent about 900 keys of a partition for 15 missing ones. | Not measured apart |
+| The least rate of recovery is 32 MiB/s instead of 8 | Steal time alone keeps a source's delay above the latency limit, so the least rate is its usual one. A starved node misses 12 MiB/s, and barely gained. | Not measured apart |
+| A scan fills its page for 500 ms instead of 100, and loads values while it lists | On a busy source, a page held 1 MiB of credits and ended at 374 keys. Four such pages at a time gave a starved node 5,000 keys/s from each source. | Not measured apart |
 | The import thread writes a batch while the last one is logged | It was idle for two trips through the loop's queue. | Not measured apart |
 
-RESULTS
+## Results
+
+| Build | Case | Steal time, cores | Healed, s | Hints gone, s | Keys listed by the receiver; by its peers |
+|---|---|---|---|---|---|
+| Before | Reboot | 14 | 28 | 32 | 880,000; 730,000 |
+| The first four changes | Reboot | 4 | 18 | 20 | 562,000; 62,000 |
+| Also returned credits, and a starved node sheds | Reboot | 8 | 18 | 24 | 618,000; 170,000 |
+| The same | Reboot | 13 | 36 | 48 | 670,000; 120,000 |
+| Before | Refill of 1.56 million keys | 13 | 50 | 50 | 2.05; 1.8 million |
+| The first four changes | Refill of 1.28 million keys | 5 | 28 | 30 | 1.43 million; 54,000 |
+| All but the least rate and the fuller pages | 10 s of outage at three times the fleet's rate | 8 | Over 50 | Over 50 | |
+
+The listings are counted until the node healed. In the run of 36 s and in the last one, the node shed its live writes, and its sources served it little faster than it missed them.
 
 ## Other designs
 
@@ -68,4 +81,4 @@ The exchange's corrections did become offers, which removed a message. There are
 
 ## Checks
 
-SEEDS Two planted errors were each detected by over a third of the first seeds: history that always compares equal, and a run that is skipped although it has other keys than history.
+Seeds 0 to 799 of the random simulation passed, in three parts as the changes were added. Two planted errors were each detected by over a third of the first seeds: history that always compares equal, and a run that is skipped although it has other keys than history.

@@ -127,12 +127,5 @@ The simulation runs the protocol in `weir-core`. `RunShippingTest` covers the pa
 
 ## Not built
 
-First, a starved node must gain: its windows must ignore the delays of its own loop and serve missing keys before hints, and it must shed live copies and take them in bulk. Then:
-
-1. **One request for all partitions of a source.** A sync takes about 40 tasks whatever it moves, and a restart runs 600 to 900 of them in code that is not compiled yet. That, and the compilers, now dominate a short outage.
-2. **Sockets on their own thread.** Frames of pages cost the loop little without TLS. TLS was not measured.
-3. **Unflushed keys off the source's loop.** A frozen generation can be read by any thread, so a source could checkpoint when a peer lacks much.
-4. `DisplacedHandoff`, `HeldHintScan` and the corrections of single keys still use `HintOffer`. A displaced process would need its own variant of six methods.
-5. The exchange keeps its own cursor for summaries, and the watermark its complete times. Both could become the sync's cursor.
-6. Expired history moves as single states, because a run needs a value segment.
-7. `SourceWindow`, `UnacknowledgedBytes`, `SourceSlots` and the scheduler's running bytes are four limits for one purpose.
+[The breakdown of a catch-up](catch-up-breakdown.md) measured the candidates that followed, and [starved nodes](starved-node.md) have their own entry. Expired history still moves as single states, because a run needs a value segment.
+Sockets of pages were not measured with TLS.

@@ -296,7 +296,8 @@ final class PagePuller {
     return Futures.forEachItem(
         session.context.loop(),
         EntryFetcher.splitIntoPages(entries),
-        ScanRange.PARALLEL_RANGE_COUNT,
+        // A disk that may refuse the first part receives no other meanwhile.
+        acceptsValues() ? ScanRange.PARALLEL_RANGE_COUNT : 1,
         part -> deferRefusal(action.apply(part)));
   }
 
