@@ -1,6 +1,5 @@
 package dev.weir.core.replication;
 
-import dev.weir.core.replication.pull.OfferReceiver;
 import dev.weir.core.clock.ClusterMonotonicClock;
 import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
@@ -10,6 +9,7 @@ import dev.weir.core.replication.catchup.LossDetection;
 import dev.weir.core.replication.exchange.Exchange;
 import dev.weir.core.replication.hint.Handoff;
 import dev.weir.core.replication.pull.Deliveries;
+import dev.weir.core.replication.pull.OfferReceiver;
 import dev.weir.core.replication.pull.OldWritePush;
 import dev.weir.core.replication.pull.PartitionPuller;
 import dev.weir.core.replication.pull.PartitionStates;

@@ -199,7 +199,10 @@ public final class Handoff {
 
   private boolean isRoundDue(HintedPartition partition) {
     long intervalNanos =
-        partition.hasDueDelivery() || partition.owners.stream().allMatch(isUsable)
+        partition.hasDueDelivery()
+                || partition.owners.stream().allMatch(isUsable)
+                || (!partition.hasLastRoundAskedAllOwners
+                    && partition.canFreeHints(this::isAvailable))
             ? ROUND_INTERVAL_NANOS
             : COOL_DOWN_INTERVAL_NANOS;
     return partition.lastRoundNanos == null
@@ -244,6 +247,7 @@ public final class Handoff {
     }
     long startNanos = loop.getNanos();
     partition.isRoundRunning = true;
+    partition.hasLastRoundAskedAllOwners = targets.size() == partition.owners.size();
     partition.lastRoundNanos = startNanos;
     Futures.detachFuture(
         loop,

@@ -46,6 +46,7 @@ final class HintedPartition {
 
   @Nullable Long lastRoundNanos;
   boolean isRoundRunning;
+  boolean hasLastRoundAskedAllOwners;
   boolean isRemoving;
 
   /** Whether a {@link HeldHintScan} is running, or has ended recently. */
@@ -124,15 +125,19 @@ final class HintedPartition {
     unresponsiveOwners = current;
   }
 
+  /** Returns whether a round of all owners could free more hints than the last deletion. */
+  boolean canFreeHints(Predicate<NodeId> isAvailable) {
+    return owners.stream().allMatch(isAvailable)
+        && unresponsiveOwners.stream()
+            .noneMatch(owner -> removedCursor.hasPassed(getProgress(owner).cursor));
+  }
+
   /**
    * Returns the owners that a round asks to pull. A responsive owner is spared the round unless a
    * delivery is due, or its answer can free hints.
    */
   List<NodeId> selectTargets(Predicate<NodeId> isAvailable) {
-    boolean canFreeHints =
-        owners.stream().allMatch(isAvailable)
-            && unresponsiveOwners.stream()
-                .noneMatch(owner -> removedCursor.hasPassed(getProgress(owner).cursor));
+    boolean canFreeHints = canFreeHints(isAvailable);
     return owners.stream()
         .filter(isAvailable)
         .filter(

@@ -13,7 +13,8 @@ import java.util.List;
  * @param scanRanges what the source scans. They cover {@code ranges} and short gaps between them.
  * @param historyRanges the parts of {@code ranges} whose {@link HashTree#isHistory history} differs
  */
-record Difference(List<ScanRange> scanRanges, List<ScanRange> ranges, List<ScanRange> historyRanges) {
+record Difference(
+    List<ScanRange> scanRanges, List<ScanRange> ranges, List<ScanRange> historyRanges) {
   private static final Codec<List<ScanRange>> RANGES = Codec.listOf(ScanRange.CODEC);
 
   static final Codec<Difference> CODEC =
@@ -23,7 +24,8 @@ record Difference(List<ScanRange> scanRanges, List<ScanRange> ranges, List<ScanR
             RANGES.encode(difference.ranges, output);
             RANGES.encode(difference.historyRanges, output);
           },
-          input -> new Difference(RANGES.decode(input), RANGES.decode(input), RANGES.decode(input)));
+          input ->
+              new Difference(RANGES.decode(input), RANGES.decode(input), RANGES.decode(input)));
 
   static Difference ofRanges(List<ScanRange> ranges) {
     return new Difference(ranges, ranges, ranges);
@@ -48,9 +50,12 @@ record Difference(List<ScanRange> scanRanges, List<ScanRange> ranges, List<ScanR
     return run.hasOnlyHistory() ? historyRanges : ranges;
   }
 
-  /** Returns false only if the trees have shown that the puller holds, or has replaced, the state. */
+  /**
+   * Returns false only if the trees have shown that the puller holds, or has replaced, the state.
+   */
   boolean mayInclude(KeyEntry entry) {
     return entry.state().versions().size() != 1
-        || ScanRange.containsEntry(HashTree.isHistory(entry.state()) ? historyRanges : ranges, entry);
+        || ScanRange.containsEntry(
+            HashTree.isHistory(entry.state()) ? historyRanges : ranges, entry);
   }
 }

@@ -8,7 +8,10 @@ import dev.weir.core.net.TrafficClass;
 import dev.weir.core.store.KeyEntry;
 import java.util.List;
 
-/** The metadata of some keys that the sender holds and that an owner may lack. It serves where no cursor can: for single keys, and for a displaced process, which is no source of syncs. */
+/**
+ * The metadata of some keys that the sender holds and that an owner may lack. It serves where no
+ * cursor can: for single keys, and for a displaced process, which is no source of syncs.
+ */
 public record KeyOffer(int partitionIndex, List<KeyEntry> entries) {
   /** Lets a recipient that is throttled to its floor fetch the offers of several senders. */
   public static final long TIMEOUT_MS = 10_000;

@@ -1,23 +1,22 @@
 package dev.weir.core.replication.pull;
 
-import dev.weir.core.net.Rpc;
-import dev.weir.core.context.NodeContext;
 import dev.weir.core.net.NodeId;
+import dev.weir.core.net.Rpc;
 import dev.weir.core.replication.scheduler.WorkClass;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import dev.weir.core.version.KeyState;
 import dev.weir.core.runtime.Futures;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.store.KeyEntry;
+import dev.weir.core.version.KeyState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers each {@link KeyOffer}, and fetches the keys of it that this node lacks. It confirms one only if this node owned the partition, at one durable
- * placement epoch, from before it compared the entries until they were durable.
+ * Answers each {@link KeyOffer}, and fetches the keys of it that this node lacks. It confirms one
+ * only if this node owned the partition, at one durable placement epoch, from before it compared
+ * the entries until they were durable.
  *
  * <p>Thread ownership: the event loop.
  */
@@ -48,8 +47,11 @@ public final class OfferReceiver {
 
   public void start() {
     Rpc rpc = context.node().rpc();
-    rpc.register(KeyOffer.METHOD, (sender, offer) -> acceptOffer(sender, offer, /* isDisplaced= */ false));
-    rpc.register(KeyOffer.DISPLACED_METHOD, (sender, offer) -> acceptOffer(sender, offer, /* isDisplaced= */ true));
+    rpc.register(
+        KeyOffer.METHOD, (sender, offer) -> acceptOffer(sender, offer, /* isDisplaced= */ false));
+    rpc.register(
+        KeyOffer.DISPLACED_METHOD,
+        (sender, offer) -> acceptOffer(sender, offer, /* isDisplaced= */ true));
   }
 
   private CompletableFuture<Long> acceptOffer(NodeId sender, KeyOffer offer, boolean isDisplaced) {
@@ -68,8 +70,7 @@ public final class OfferReceiver {
               .formatted(context.node().selfId(), pendingEntryCount));
     }
     addPendingEntries(sender, entryCount);
-    return Futures.startAction(
-            () -> fetchMissing(sender, offer, isDisplaced))
+    return Futures.startAction(() -> fetchMissing(sender, offer, isDisplaced))
         .whenComplete((unused, failure) -> addPendingEntries(sender, -entryCount))
         .thenApply(
             unused ->
@@ -84,10 +85,15 @@ public final class OfferReceiver {
    */
   private CompletableFuture<Void> fetchMissing(NodeId sender, KeyOffer offer, boolean isDisplaced) {
     EntryFetcher fetcher = isDisplaced ? displacedFetcher : puller.getFetcher(WorkClass.HANDOFF);
-    var target = new EntryFetcher.Target(puller.createClient(sender, WorkClass.HANDOFF), offer.partitionIndex(), WorkClass.HANDOFF);
+    var target =
+        new EntryFetcher.Target(
+            puller.createClient(sender, WorkClass.HANDOFF),
+            offer.partitionIndex(),
+            WorkClass.HANDOFF);
     boolean[] needsBackfill = {false};
     BiConsumer<KeyEntry, KeyState> observer =
-        (entry, local) -> needsBackfill[0] |= isDisplaced && fetcher.isMissing(target, entry, local);
+        (entry, local) ->
+            needsBackfill[0] |= isDisplaced && fetcher.isMissing(target, entry, local);
     return Futures.forEachItem(
             context.loop(),
             EntryFetcher.splitIntoPages(offer.entries()),

@@ -7,7 +7,6 @@ import dev.weir.core.store.KeyEntry;
 import dev.weir.core.store.RunPage;
 import dev.weir.core.store.RunSummary;
 import dev.weir.core.store.StoreException;
-import dev.weir.core.store.tree.BucketDifference;
 import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;

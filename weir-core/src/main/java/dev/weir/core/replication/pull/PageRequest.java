@@ -31,8 +31,8 @@ record PageRequest(
       implements Selection {}
 
   /**
-   * The keys of {@code difference}, without the live entries of {@code skippedRunIds}. An entry comes
-   * with its values if its latest stamp is in {@code valueRanges}, and they fit.
+   * The keys of {@code difference}, without the live entries of {@code skippedRunIds}. An entry
+   * comes with its values if its latest stamp is in {@code valueRanges}, and they fit.
    */
   record RangeEntries(Difference difference, List<ScanRange> valueRanges, List<Long> skippedRunIds)
       implements Selection {
@@ -131,9 +131,8 @@ record PageRequest(
       case RUN ->
           new RunEntries(Wire.readVarLong(input), RANGES.decode(input), input.readBoolean());
       case RANGES ->
-          new RangeEntries(Difference.CODEC.decode(input),
-              RANGES.decode(input),
-              RUN_IDS.decode(input));
+          new RangeEntries(
+              Difference.CODEC.decode(input), RANGES.decode(input), RUN_IDS.decode(input));
       case KEYS -> new KeyEntries(KEYS.decode(input));
     };
   }

@@ -1,6 +1,5 @@
 package dev.weir.core.replication.pull;
 
-import java.util.HashSet;
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.net.Rpc;
@@ -14,10 +13,10 @@ import dev.weir.core.store.RunPage;
 import dev.weir.core.store.Store;
 import dev.weir.core.store.StoreException;
 import dev.weir.core.store.ValueBudget;
-import dev.weir.core.store.tree.HashTree;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -199,7 +198,8 @@ final class PageSource {
     private CompletableFuture<List<KeyEntry>> listKeys(int keyLimit) {
       int rangeIndex = cursor.rangeIndex();
       return selection
-          .difference().scanRanges()
+          .difference()
+          .scanRanges()
           .get(rangeIndex)
           .scanPage(store, request.partitionIndex(), cursor.rangeCursor(), keyLimit, skippedRunIds)
           .thenApply(

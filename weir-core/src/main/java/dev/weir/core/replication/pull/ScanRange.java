@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +57,10 @@ record ScanRange(Dimension dimension, long first, long last, long expectedKeyCou
   /** For the same reason, a long difference is split only as far as it is listed in parallel. */
   static final int PARALLEL_RANGE_COUNT = 4;
 
-  /** Returns ranges over the sorted {@code differences}, which end after {@code fromMs}, from there on. */
+  /**
+   * Returns ranges over the sorted {@code differences}, which end after {@code fromMs}, from there
+   * on.
+   */
   static List<ScanRange> coverBuckets(List<BucketDifference> differences, long fromMs) {
     List<ScanRange> ranges = new ArrayList<>();
     long totalKeyCount =

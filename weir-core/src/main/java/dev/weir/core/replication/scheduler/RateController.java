@@ -27,7 +27,10 @@ final class RateController {
   /** A limit that is far above the rate in use would admit the next burst unthrottled. */
   private static final double MAX_UNUSED_RATIO = 1.5;
 
-  /** The least rate of recovery. By default it takes a source about a fifth of a core, and is over twice the rate at which a node of the fleet misses writes (journal/catch-up-breakdown.md). */
+  /**
+   * The least rate of recovery. By default it takes a source about a fifth of a core, and is over
+   * twice the rate at which a node of the fleet misses writes (journal/catch-up-breakdown.md).
+   */
   private static final double RECOVERY_FLOOR_FACTOR = 64;
 
   /** By default, 6 sources at this rate fill a node at 140 MB/s. */
