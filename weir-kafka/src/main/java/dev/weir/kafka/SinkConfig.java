@@ -10,7 +10,6 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.types.Password;
 import org.jspecify.annotations.Nullable;
@@ -37,71 +36,76 @@ final class SinkConfig extends AbstractConfig {
       new ConfigDef()
           .define(
               SEEDS,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               ConfigDef.NO_DEFAULT_VALUE,
               createValidator(seeds -> WeirClient.builder().seeds(seeds)),
               Importance.HIGH,
               "HOST:PORT of some nodes, separated by commas.")
           .define(
               KEY,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               ConfigDef.NO_DEFAULT_VALUE,
               TEMPLATE,
               Importance.HIGH,
               "The template of the key, such as vehicle:{${key}}:report:${sequence}.")
           .define(
               LATEST_KEY,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               TEMPLATE,
               Importance.HIGH,
               "The template of a second key with the same hash tag, which keeps the newest value.")
           .define(
               WRITER,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "${key}",
               TEMPLATE,
               Importance.HIGH,
               "The template of the writer id.")
           .define(
               SEQUENCE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "${timestamp}",
               TEMPLATE,
               Importance.HIGH,
               "The template of the sequence: an integer, or a time in ISO 8601.")
           .define(
               EPOCH,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "0",
               TEMPLATE,
               Importance.LOW,
               "The template of the writer's epoch.")
           .define(
               TTL_SECONDS,
-              Type.LONG,
+              ConfigDef.Type.LONG,
               0,
               Range.between(0, MAX_TTL_SECONDS),
               Importance.HIGH,
               "The TTL of the key. 0 means no expiry. The latest key never expires.")
           .define(
               MAX_PENDING_WRITES,
-              Type.INT,
+              ConfigDef.Type.INT,
               8_192,
               Range.between(1, 100_000),
               Importance.LOW,
               "A task takes no further records while this many are unacknowledged.")
-          .define(USER, Type.STRING, null, Importance.MEDIUM, "The user whose password this is.")
-          .define(PASSWORD, Type.PASSWORD, null, Importance.MEDIUM, "The password.")
+          .define(
+              USER,
+              ConfigDef.Type.STRING,
+              null,
+              Importance.MEDIUM,
+              "The user whose password this is.")
+          .define(PASSWORD, ConfigDef.Type.PASSWORD, null, Importance.MEDIUM, "The password.")
           .define(
               PASSWORD_FILE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
               "A file with the password. The task follows its changes.")
           .define(
               TRUST_FILE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
               "PEM certificates to trust. It turns TLS on.");

@@ -190,7 +190,7 @@ final class BatchWriteStream {
   }
 
   private void addLine(LineBuffer.Line line) {
-    long lineBytes = LINE_OVERHEAD_BYTES + (line.refusal() == null ? line.length() : 0);
+    long lineBytes = LINE_OVERHEAD_BYTES + (line.refusal() == null ? line.length() : 0L);
     openGroup.add(new LineWrite(line));
     openGroupBytes += lineBytes;
     groupBytes += lineBytes;
