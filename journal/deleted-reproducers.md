@@ -6,13 +6,13 @@
 
 ## Decision
 
-A script was deleted if the mechanism that had its bug is gone, or if the bug's file records that a Java test failed without the fix, and that test still exists. No fix was reverted again for this table. The evidence is per bug, so a script can have had a variant that its bug's tests lack.
+A script was deleted if the mechanism that had its bug is gone, or if the bug's file records that a Java test failed without the fix, and that test still exists. For ten more scripts, the fix was reverted in the present code. The evidence is per bug, so a script can have had a variant that its bug's tests lack.
 
 | Kept | Scripts |
 |---|---|
 | An open bug or a documented limit | 27 |
 | A real disk, kernel or third-party client | 74 |
-| No record that an existing Java test failed without the fix | 58 |
+| No record that an existing Java test failed without the fix | 48 |
 
 The group `ci` has 39 cases. Twelve kept cases moved from it to `heavy`.
 The scripts that exhausted a real heap were deleted where a Java test checks the limit that fixed them. `random_large_values.py` still loads real heaps.
@@ -21,7 +21,21 @@ The reproducers and the promise check now share `tools/harness`: one RESP codec,
 
 ## The deleted scripts
 
-Commit e7dc1c75 has all 253.
+Commit e7dc1c75 has all 263. Each of these tests passes, and failed with the change in the last column. Reverts of VE-52 and ME-67 did not fail the tests that their files name, so their scripts stay.
+
+| Bug | Scripts | Test | Revert |
+|---|---|---|---|
+| [ME-42](bugs/ME-42.md) | `voter_with_stalled_disk_blocks_reads_after_reboot.py` | `WorkingNodeTest.voterMayRebootOnceTheExclusionOfAnotherIsComplete` | A node that answers but does not work counts as healthy. |
+| [ME-43](bugs/ME-43.md) | `reboot_after_complete_exclusion_blocks_reads.py` | `WorkingNodeTest.voterMayRebootOnceTheExclusionOfAnotherIsComplete` | An exclusion completes without a spare voter. |
+| [ME-44](bugs/ME-44.md) | `crash_looping_node_is_never_overdue.py` | `WorkingNodeTest.nodeInACrashLoopIsRestored` | One answer ends an outage. |
+| [ME-45](bugs/ME-45.md) | `broken_relay_link_evicts_healthy_node.py` | `WorkingNodeTest.oneBrokenLinkOfThePollMakesNoNodeAbsent` | The poll has no detours. |
+| [ME-55](bugs/ME-55.md) | `short_return_clears_last_copy_mark.py` | `WithdrawalTest.returnWithoutAHandoffDoesNotPermitTheRemoval` | The mark ends before the handoff. |
+| [ME-62](bugs/ME-62.md) | `node_with_one_link_is_never_restored.py` | `WorkingNodeTest.nodeWithOneLinkIsRestoredAndStaysAbsent` | Failed detours make no member silent. |
+| [ME-66](bugs/ME-66.md) | `host_removal_discards_writes_of_two_host_cluster.py` | `SameHostCopiesTest.hostWithBothCopiesIsNeitherRemovedNorFenced` | No view has copies on one host. |
+| [ME-68](bugs/ME-68.md) | `node_linked_only_to_leader_is_never_restored.py` | `WorkingNodeTest.nodeWithOneLinkIsRestoredAndStaysAbsent` | No member reports that it misses most peers. |
+| [VE-58](bugs/VE-58.md) | `verification_fails_for_expired_values.py`, `verify_reports_missing_writes_after_restore.py` | `MissedRetryTest.valueThatOnlyTheReturnedReplicaStillHoldsPassesTheVerification` | The verification counts values that the watermark has passed. |
+
+The others rely on the records in the bugs' files.
 
 | Bug | Scripts | The tests that failed without the fix, or the removed mechanism |
 |---|---|---|

@@ -172,9 +172,6 @@ class Cluster(RunningCluster):
     def fetch_http(self, node, path):
         return self.send_http(node, "GET", path, timeout_s=10)[1].decode()
 
-    def get_leader(self, node):
-        return self.get_status(node)["metadata"]["leader"]
-
     def is_healthy(self, node="n0"):
         return not self.get_failed_checks(node) and self.get_metric(node, "weir_ring_transfers") == 0
 

@@ -111,12 +111,6 @@ class TopologyCluster(FaultCluster):
                 time.sleep(2)
         require_precondition(False, f"none of {indexes} became the metadata leader")
 
-    def has_complete_exclusion(self, index, excluded_index):
-        """Return whether `weir ring` shows exclusion_complete for all partitions of excluded_index."""
-        name = self.get_name(excluded_index)
-        partitions = [it for it in self.get_ring(index).get("partitions", []) if name in it["replicas"]]
-        return bool(partitions) and all(it.get("excluded") == name and it["exclusion_complete"] for it in partitions)
-
     def select_replica_set(self, keys):
         """Return the keys of one replica set with the fewest voters, one of its replicas, the other two, and a non-replica."""
         voters = self.get_voters(self.members[0])

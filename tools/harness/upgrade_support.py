@@ -5,9 +5,8 @@ import subprocess
 import time
 
 from .cluster import Cluster
-from .operator_tools import require_ok
 from .resp import HOST
-from .scenario import build_keys, build_put, log_message, require_precondition, wait_until
+from .scenario import log_message, require_precondition, wait_until
 
 
 class HostCluster(Cluster):
@@ -61,23 +60,3 @@ def stop_host_if_permitted(cluster, host, entry_node="n0"):
         cluster.stop_node(host)
         time.sleep(3)
     return exit_status == 0
-
-
-def write_expiring_keys(cluster, ttls_s):
-    """Write 40 keys for each TTL."""
-    commands = [build_put(key, ttl_s=ttl_s) for ttl_s in ttls_s for key in build_keys(f"ttl-{ttl_s}", 40)]
-    require_ok(cluster.ports["n0"], commands)
-
-
-def list_verification_failures(cluster, duration_s):
-    """Repeat the request of `weir repair verify` on an idle cluster, and return its first failure, if any."""
-    cluster.require_cli("n0", "status", "--wait")
-    deadline = time.monotonic() + duration_s
-    while time.monotonic() < deadline:
-        reply = cluster.call_api("n0", "/v1/repair/verify?timeout_ms=30000", "POST")
-        require_precondition("consistent" in reply, f"the verification gave no result: {reply}")
-        if not reply["consistent"]:
-            require_precondition(not cluster.get_failed_checks(), "the cluster is not healthy")
-            return [f"a healthy, idle cluster has {len(reply['problems'])} problems, such as: {reply['problems'][0]}"]
-        time.sleep(0.5)
-    return []
