@@ -27,6 +27,8 @@ public record CursorLogPosition(
     PositionStatus peerStatus,
     @Nullable LostPeer lostPeer) {
   /**
+   * A replica that has lacked its position.
+   *
    * @param nodeHash see {@link ChangeCursor#hashNode}
    * @param position the first that the replica has lacked
    */
