@@ -116,11 +116,7 @@ final class ShardFollower {
       cursor = oversizedKey.group(2);
       return true;
     }
-    // A cluster that was created again under the same addresses refuses the cursor with ERR.
-    boolean isCursorRefused =
-        cause.getCode() == ErrorCode.CURSOREXPIRED
-            || (cause instanceof RefusedException && cause.getCode() == ErrorCode.ERR);
-    if (isCursorRefused && !cursor.equals(FIRST_CURSOR)) {
+    if (cause.getCode() == ErrorCode.CURSOREXPIRED && !cursor.equals(FIRST_CURSOR)) {
       dependencies.rebuildCount().increment();
       index.startRebuild(firstSlot, lastSlot);
       isRebuilding = true;

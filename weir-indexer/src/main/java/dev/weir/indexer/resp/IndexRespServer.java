@@ -126,7 +126,7 @@ public final class IndexRespServer {
         }
         channel.read();
       } catch (RespProtocolException e) {
-        closeWithError(ErrorCode.ERR, "Protocol error: " + e.getMessage());
+        closeWithError(ErrorCode.ERR, String.valueOf(e.getMessage()));
       }
     }
 

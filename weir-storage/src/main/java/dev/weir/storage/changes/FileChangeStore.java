@@ -1,5 +1,6 @@
 package dev.weir.storage.changes;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.store.ChangeBlock;
@@ -58,6 +59,10 @@ public final class FileChangeStore implements ChangeBlockStore, AutoCloseable {
       ProcessShare.getHeapBytes() / HEAP_DIVISOR / HEAP_BYTES_PER_BLOCK;
   private final NavigableMap<Long, StoredBlock> storedBlocks = new TreeMap<>();
   private final NavigableMap<Long, SealedBlock> memoryBlocks = new TreeMap<>();
+
+  /** The blocks last read from files. Consumers of different slots fall behind together. */
+  private final Long2ObjectLinkedOpenHashMap<byte[]> readBlocks = new Long2ObjectLinkedOpenHashMap<>();
+
   private Supplier<LogPosition> listedPosition = () -> LogPosition.EMPTY;
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
   private long firstUnwrittenNumber;
@@ -241,8 +246,20 @@ public final class FileChangeStore implements ChangeBlockStore, AutoCloseable {
       return CompletableFuture.failedFuture(
           new StoreException("the change log has dropped blockNumber=" + block.number()));
     }
+    byte[] cached = readBlocks.getAndMoveToLast(block.number());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
     return thread
         .call(() -> files.readContent(stored))
+        .thenApply(
+            content -> {
+              readBlocks.putAndMoveToLast(block.number(), content);
+              if (readBlocks.size() > CACHED_BLOCK_COUNT) {
+                readBlocks.removeFirst();
+              }
+              return content;
+            })
         .exceptionally(
             failure -> {
               Throwable cause = OperationException.unwrap(failure);
