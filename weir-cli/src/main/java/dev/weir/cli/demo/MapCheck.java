@@ -21,9 +21,6 @@ import org.HdrHistogram.Recorder;
 
 /** Follows one viewport of the indexer as a browser does, and checks each position in it. */
 final class MapCheck {
-  /** The center of Berlin. */
-  private static final String VIEWPORT = "13.37,52.50,13.43,52.54";
-
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String DATA_PREFIX = "data: ";
   private static final int MAX_RESULT_COUNT = 100_000;
@@ -50,10 +47,22 @@ final class MapCheck {
     return HttpRequest.newBuilder(URI.create(baseUrl + path)).timeout(Duration.ofMinutes(1));
   }
 
-  /** The result completes if the stream ends. */
-  CompletableFuture<Void> followViewport() {
+  /**
+   * Follows all of Berlin in a small fleet, and about 2,000 vehicles at its center in a large one.
+   * The result completes if the stream ends.
+   */
+  CompletableFuture<Void> followViewport(int vehicleCount) {
+    double degrees = Math.sqrt(100.0 / vehicleCount);
+    String box =
+        (13.4 - degrees)
+            + ","
+            + (52.52 - degrees)
+            + ","
+            + (13.4 + degrees)
+            + ","
+            + (52.52 + degrees);
     HttpRequest request =
-        createRequest("v1/indexes/vehicles?box=" + VIEWPORT)
+        createRequest("v1/indexes/vehicles?box=" + box)
             .header("Accept", "text/event-stream")
             .build();
     return http.sendAsync(request, BodyHandlers.ofLines())

@@ -44,7 +44,7 @@ public final class MapDemoCommand implements Callable<Integer> {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(5);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
-  private static final int REPORT_INTERVAL_SECONDS = 4;
+  private static final int REPORT_INTERVAL_SECONDS = 2;
   private static final int MIN_VEHICLE_COUNT = 2_000;
 
   /** Three copies of a report with its metadata, if no garbage is collected. */
@@ -55,7 +55,7 @@ public final class MapDemoCommand implements Callable<Integer> {
   @Option(names = "--rate", description = "Reports per second. Default: by core count.")
   @Nullable Integer rate;
 
-  @Option(names = "--vehicles", description = "Default: 4 times --rate, and at least 2,000.")
+  @Option(names = "--vehicles", description = "Default: twice --rate, and at least 2,000.")
   @Nullable Integer vehicleCount;
 
   @Option(
@@ -110,7 +110,7 @@ public final class MapDemoCommand implements Callable<Integer> {
     String url = "http://127.0.0.1:" + (indexerPort + 1) + "/";
     var map = new MapCheck(url);
     startIndexer(cluster, seed, indexerPort, map);
-    CompletableFuture<Void> stream = map.followViewport();
+    CompletableFuture<Void> stream = map.followViewport(fleetSize);
     printLine(
         String.format(
             Locale.ROOT, "%,d vehicles send %,d reports a second.", fleetSize, reportRate));
@@ -132,7 +132,7 @@ public final class MapDemoCommand implements Callable<Integer> {
   private void startIndexer(LocalCluster cluster, String seed, int port, MapCheck map)
       throws IOException {
     String arguments =
-        "indexer --host %s --listen 127.0.0.1:%d --name vehicles --match %s --geo lon,lat --field depot,time_ms --persistent"
+        "indexer --host %s --listen 127.0.0.1:%d --name vehicles --match %s --geo lon,lat --field service,depot,time_ms --persistent"
             .formatted(seed, port, SimulatedFleet.STATUS_GLOB);
     printLine(
         "Starting weir "

@@ -6,6 +6,7 @@ import dev.weir.cli.fault.PeriodicTask;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WriteOptions;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -19,6 +20,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
   private static final Duration HISTORY_TTL = Duration.ofMinutes(5);
+  private static final List<String> SERVICES = List.of("parcel", "freight", "food");
   private static final int REPORT_BYTES = 1_000;
 
   private final WeirClient client;
@@ -99,7 +101,8 @@ final class SimulatedFleet implements AutoCloseable {
   private static byte[] createReport(int vehicle, long timeMs) {
     FleetRoutes.Position position = FleetRoutes.getPosition(vehicle, timeMs);
     var json = new StringBuilder(REPORT_BYTES);
-    json.append("{\"depot\":\"").append(FleetRoutes.getDepot(vehicle));
+    json.append("{\"service\":\"").append(SERVICES.get(vehicle % SERVICES.size()));
+    json.append("\",\"depot\":\"").append(FleetRoutes.getDepot(vehicle));
     json.append("\",\"time_ms\":").append(timeMs);
     json.append(",\"lon\":").append(position.longitude());
     json.append(",\"lat\":").append(position.latitude()).append(",\"sensors\":{\"battery\":12");

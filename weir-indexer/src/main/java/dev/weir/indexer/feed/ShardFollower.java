@@ -2,7 +2,6 @@ package dev.weir.indexer.feed;
 
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
-import dev.weir.client.RefusedException;
 import dev.weir.client.WeirException;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.indexer.index.Report;

@@ -1,6 +1,5 @@
 package dev.weir.storage.changes;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import dev.weir.core.runtime.OperationException;
 import dev.weir.core.runtime.ProcessShare;
 import dev.weir.core.store.ChangeBlock;
@@ -9,6 +8,7 @@ import dev.weir.core.store.ChangeLog;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.store.StoreException;
 import dev.weir.storage.io.IoExecutor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -61,7 +61,8 @@ public final class FileChangeStore implements ChangeBlockStore, AutoCloseable {
   private final NavigableMap<Long, SealedBlock> memoryBlocks = new TreeMap<>();
 
   /** The blocks last read from files. Consumers of different slots fall behind together. */
-  private final Long2ObjectLinkedOpenHashMap<byte[]> readBlocks = new Long2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectLinkedOpenHashMap<byte[]> readBlocks =
+      new Long2ObjectLinkedOpenHashMap<>();
 
   private Supplier<LogPosition> listedPosition = () -> LogPosition.EMPTY;
   private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
