@@ -44,7 +44,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
 | [A batch as the unit of the write path](batched-store-path.md) | |
 | [The storage engine](storage-engine.md), [a full disk](full-disk.md) and [one budget for values](value-budget.md) | |
-| [Users, key patterns and the audit log](users.md) | |
+| [Users, key patterns and the audit log](users.md), and [naming the cause of slow requests](request-log.md) | |
 | [Sorted runs](sorted-runs.md) | The uncompressed [history of 0.3.0](history-steady-state.md) |
 
 ## Checks and measurements

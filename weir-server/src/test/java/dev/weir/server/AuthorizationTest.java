@@ -271,7 +271,7 @@ class AuthorizationTest {
     try (RespTestClient client = cluster.connect(CLIENT)) {
       assertThat(
               listCommands()
-                  .map(row -> row.request().split(" ")[0].toLowerCase(Locale.ROOT))
+                  .map(row -> row.request().split(" ", -1)[0].toLowerCase(Locale.ROOT))
                   .distinct())
           .containsExactlyInAnyOrderElementsOf(
               client.callForList("COMMAND").stream()
