@@ -92,7 +92,7 @@ final class FakeNode implements AutoCloseable {
     String path = exchange.getRequestURI().getPath();
     String query = String.valueOf(exchange.getRequestURI().getQuery());
     String credentials =
-        Base64.getEncoder().encodeToString(("operator:" + password).getBytes(UTF_8));
+        Base64.getEncoder().encodeToString(("default:" + password).getBytes(UTF_8));
     List<KeyEntry> allChanges = List.copyOf(changes);
     String start = "start" + restartCount;
     boolean hasBacklog =
