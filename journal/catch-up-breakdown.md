@@ -51,17 +51,20 @@ So the node mostly waited for its windows, and three quarters of all listed keys
 | The first four changes | Reboot | 4 | 18 | 20 | 562,000; 62,000 |
 | Also returned credits, and a starved node sheds | Reboot | 8 | 18 | 24 | 618,000; 170,000 |
 | The same | Reboot | 13 | 36 | 48 | 670,000; 120,000 |
+| All changes | Reboot, with a start of 11 s | 11 | 34 | Over 36 | 632,000; 95,000 |
 | Before | Refill of 1.56 million keys | 13 | 50 | 50 | 2.05; 1.8 million |
 | The first four changes | Refill of 1.28 million keys | 5 | 28 | 30 | 1.43 million; 54,000 |
 | All but the least rate and the fuller pages | 10 s of outage at three times the fleet's rate | 8 | Over 50 | Over 50 | |
 
-The listings are counted until the node healed. In the run of 36 s and in the last one, the node shed its live writes, and its sources served it little faster than it missed them.
+The listings are counted until the node healed. In the runs of 34 and 36 s and in the last one, the node shed its live writes, and its sources served it little faster than it missed them.
+**The counts show less work, but the times do not show a gain at high steal time.** A repetition of the short outage with all changes overloaded the cluster before the node returned, at 13 cores of steal time, and so measured nothing.
+The healing after the triple fault and a 5-minute outage were not measured.
 
 ## Other designs
 
 | Option | Why not |
 |---|---|
-| One request for all partitions of a source | Descriptions took 2% of the time of a page, and all partitions run at once. |
+| One request for all partitions of a source | A description took 2% of the time of a page, and 16 partitions for each source run at once. It would save packets, about 24 for each round of a hinted partition. |
 | A durable cursor | The digests already keep a restart from listing what it has. |
 | Sockets and decoding on their own thread | Background frames took 5 to 8% of the loop's time outside client requests. The loop's profile is flat. |
 | Adopting the source's cursor for a holder, so that the returning node lists no hints | It would save the listing of the holder's latest states, about 2 s. A holder that resumes a memory snapshot voids its cursors by its next handshake, which does not reach an adopted one. |
@@ -74,11 +77,12 @@ The exchange's corrections did become offers, which removed a message. There are
 ## What stands in the way
 
 - **The refill costs the receiver about 7 µs per key here,** on the page and import threads and the loop, while the compilers take a third of both cores. The target needs 3.
-  The receiver decodes each state, hashes it, builds its key block again, probes two filters twice, and lists it in the change log. No step is over a fifth.
+  The receiver decodes each state, hashes it, builds its key block again, probes two filters twice, and lists it in the change log. No step dominates.
   Key blocks would have to move unchanged, with relative addresses of their values, and with the source's sums for the tree and hashes for the filter.
 - Each latest state is still listed by both replicas and by the holder, and compared on the event loop.
-- The source still reads unflushed keys on its event loop.
+- The source still reads unflushed keys on its event loop, and a starved node pulls only such keys.
+- Hints have one slot for each source while any other pull runs, so a node that stays starved frees them slowly.
 
 ## Checks
 
-Seeds 0 to 799 of the random simulation passed, in three parts as the changes were added. Two planted errors were each detected by over a third of the first seeds: history that always compares equal, and a run that is skipped although it has other keys than history.
+Seeds 0 to 1,199 of the random simulation passed, in five parts as the changes were added. The last 200 ran with all of them. Two planted errors were each detected by over a third of the first seeds: history that always compares equal, and a run that is skipped although it has other keys than history.

@@ -56,7 +56,7 @@ final class PullCredits {
     }
   }
 
-  private final class Source {
+  private static final class Source {
     final Map<WorkClass, Account> accounts = new EnumMap<>(WorkClass.class);
     long heldBytes;
     long boundedBytes;
