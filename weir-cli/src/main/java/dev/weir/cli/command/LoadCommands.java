@@ -23,10 +23,7 @@ import picocli.CommandLine.Option;
 public final class LoadCommands {
   private LoadCommands() {}
 
-  /**
-   * Returns the entries of the nodes, and of each proxy's latest report, with a {@code node} or a
-   * {@code proxy}.
-   */
+  /** Returns the entries of the nodes and of each proxy's latest report, each with its source. */
   private static List<ObjectNode> mergeEntries(NodeReplies nodes) {
     List<ObjectNode> rows = new ArrayList<>();
     Map<String, JsonNode> proxies = new HashMap<>();
