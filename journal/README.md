@@ -43,6 +43,8 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [Load never selects a coordinator](client-overload.md) | The changes to coordinators in [client congestion](client-congestion.md) and [client stalls](client-stalls.md) |
 | [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
 | [A batch as the unit of the write path](batched-store-path.md) | |
+| [The log keeps compressed values](compress-once.md) | Decompression on arrival, in [value compression](value-compression.md) |
+| [The loop's interval follows the clients](pass-cost.md), and the cost of rebuilds and checkpoints | |
 | [The storage engine](storage-engine.md), [a full disk](full-disk.md) and [one budget for values](value-budget.md) | |
 | [Users, key patterns and the audit log](users.md), and [naming the cause of slow requests](request-log.md) | |
 | [Sorted runs](sorted-runs.md) | The uncompressed [history of 0.3.0](history-steady-state.md) |

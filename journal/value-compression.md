@@ -67,4 +67,4 @@ That first run was too noisy, and later ones are less kind.
 
 Compression stays on, because bytes between zones cost money, and links with packets of 1,500 bytes were not measured. But it meets its target at the expense of the CPU targets.
 The estimate against keeping the small form in the log assumed a check on arrival. Without that check, the loop never decompresses, and overwritten values are never decompressed at all. That design needs a rule for bytes
-that turn out to be unreadable, and is the next one to try.
+that turn out to be unreadable, and is [now built](compress-once.md).
