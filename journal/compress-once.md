@@ -1,6 +1,6 @@
 # Keeping a client's compressed value
 
-This entry continues [value-compression.md](value-compression.md). **The event loop is about 15% cheaper at the fleet's rate, and the CPU targets remain missed.** History is still compressed twice, because runs keep their blocks.
+This entry continues [value-compression.md](value-compression.md). **The event loop is 12 to 15% cheaper at the fleet's rate, a whole node 7 to 11%, and the CPU targets remain missed.** History is still compressed twice, because runs keep their blocks.
 
 ## Problem
 
@@ -36,11 +36,13 @@ So loops made only 50 to 200 passes a second, the nodes were still compiling, an
 | µs per copy, before; after | Event loop | Checkpoints | Whole node | Writes/s |
 |---|---|---|---|---|
 | 10,000 writes/s and 1,000 reads/s, on disk | 28.7; 24.5 | 5.0; 7.0 | 44.7; 39.7 | |
-FLEETROW
+| The same on tmpfs | 25.7; 22.5 | 4.7; 6.2 | 36.2; 33.5 | |
 | 2,000 writes in flight, no reads, tmpfs | 15.8; 11.5 | 5.3; 5.6 | 30.0; 23.7 | 17,500; 24,000 |
 
-In the first row, the control was also repairing more of what it had missed in its first seconds, which is about 2 µs of the whole node's gain. The read threads took half as much time, because the cache holds more values.
-Runs had 75 and 79 MB, so history did not grow. Client bytes were 8.7 MB/s in both. A third run, with continuous full repair, read 266,613 keys back.
+In the first row, the control was also repairing more of what it had missed in its first seconds, which is about 2 µs of the whole node's gain. The read threads took a fifth to a half less time, because the cache holds more values.
+Runs had 75 and 79 MB in that pair, and 87 and 76 in the next, depending on the time of the last flush. Their format is unchanged. Client bytes were 8.7 MB/s in both.
+
+Two further runs read all their keys back: 266,613 after continuous full repair, and 213,245 after all three nodes were killed.
 
 ## What remains
 

@@ -43,9 +43,10 @@ Nodes with and without the rule ran in one cluster, whose client flushed every 1
 | Without; with | Passes/s | Commits/s | Node, µs per copy |
 |---|---|---|---|
 | On the shared disk, which limited the commits | 284; 204 and 248 | 144; 134 and 133 | 39.9; 37.0 and 37.9 |
-INTERVALROW
+| On tmpfs | 251; 206 and 209 | 185; 167 and 169 | 33.1; 32.7 and 34.0 |
 
-The checkpoint threads account for half of the difference on disk, by chance. The rule adds up to 2 ms to a write's mean wait (calculated), and its effect on the p99 was not measured.
+**These runs show 1 to 4% less time in the loop, and no clear gain for a whole node.** Steal time had already halved the control's passes, and the checkpoint threads differ by more than that.
+The slope above predicts about 15% for a node that makes 470 passes a second, as on 120 machines, which is unconfirmed. The rule adds up to 2 ms to a write's mean wait (calculated), and its effect on the p99 was not measured.
 
 ## Tree rebuilds
 
