@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
     description =
         "Keep a spatial index of JSON values, and serve GEOSEARCH, box queries and a live map.")
 public final class IndexerCommand implements Callable<Integer> {
-  /** Decoding the feed of 400,000 changes a second takes about one core. */
-  private static final int CLIENT_THREAD_COUNT = 2;
+  /** They decode and parse the feed, which a start reads as fast as it can. */
+  private static final int CLIENT_THREAD_COUNT = 3;
 
   @Option(
       names = "--name",

@@ -30,7 +30,6 @@ public final class FeedFollower implements AutoCloseable {
   public static final long MAX_READY_LAG_MS = 10_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
-  private static final int THREAD_COUNT = 2;
   private static final long EXPIRY_INTERVAL_MS = 500;
 
   /** With fewer, a small cluster's start would wait for round trips. */
@@ -54,6 +53,7 @@ public final class FeedFollower implements AutoCloseable {
   record Dependencies(
       IndexDefinition definition,
       SpatialIndex index,
+      UpdateQueue updates,
       Function<ChangeQuery, CompletableFuture<ChangePage>> source,
       ScheduledExecutorService executor,
       Consumer<Throwable> bugHandler,
@@ -62,9 +62,7 @@ public final class FeedFollower implements AutoCloseable {
       LongAdder rebuildCount) {
     void recordError(WeirException cause) {
       errorCount.increment();
-      synchronized (errorLog) {
-        errorLog.warn("cannot read the change feed: " + cause.getCode(), cause.getDetail());
-      }
+      errorLog.warn("cannot read the change feed: " + cause.getCode(), cause.getDetail());
     }
 
     @Nullable Void reportBug(Throwable failure) {
@@ -92,11 +90,12 @@ public final class FeedFollower implements AutoCloseable {
       int nodeCount,
       Consumer<Throwable> bugHandler) {
     ScheduledExecutorService executor =
-        Executors.newScheduledThreadPool(THREAD_COUNT, new DefaultThreadFactory("feed", true));
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("feed", true));
     dependencies =
         new Dependencies(
             definition,
             index,
+            new UpdateQueue(index, executor),
             source,
             executor,
             bugHandler,

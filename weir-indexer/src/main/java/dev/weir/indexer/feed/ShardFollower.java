@@ -1,5 +1,6 @@
 package dev.weir.indexer.feed;
 
+import java.util.concurrent.CompletableFuture;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the change feed of a range of slots to the index, one page at a time.
  *
- * <p>Thread ownership: its steps run one after another on the executor. The getters are
+ * <p>Thread ownership: its steps run one after another. The getters are
  * thread-safe.
  */
 final class ShardFollower {
@@ -71,11 +72,12 @@ final class ShardFollower {
     dependencies
         .source()
         .apply(query.after(cursor))
+        .thenCompose(this::applyEntries)
         .handleAsync(
             (page, failure) -> {
               boolean hasBacklog =
                   failure == null
-                      ? applyPage(page, startNanos)
+                      ? advanceCursor(page, startNanos)
                       : handleFailure(OperationException.unwrap(failure));
               return hasBacklog ? 0 : startNanos + POLL_INTERVAL_NANOS - System.nanoTime();
             },
@@ -86,8 +88,19 @@ final class ShardFollower {
         .exceptionally(dependencies::reportBug);
   }
 
-  private boolean applyPage(ChangePage page, long startNanos) {
-    index.applyUpdates(page.entries().stream().map(parser::parseEntry).toList());
+  /** Parses on the client's thread, so that the decoded reply is garbage before it can be copied. */
+  private CompletableFuture<ChangePage> applyEntries(ChangePage page) {
+    var position = new ChangePage(List.of(), page.cursor());
+    return page.entries().isEmpty()
+        ? CompletableFuture.completedFuture(position)
+        : dependencies
+            .updates()
+            .submitUpdates(page.entries().stream().map(parser::parseEntry).toList())
+            .thenApply(unused -> position);
+  }
+
+  /** Returns whether the next read can start at once. */
+  private boolean advanceCursor(ChangePage page, long startNanos) {
     cursor = page.cursor();
     error = null;
     if (page.isCaughtUp()) {
@@ -98,7 +111,7 @@ final class ShardFollower {
       caughtUpNanos = startNanos;
       isLoaded = true;
     }
-    return CursorFlags.hasBacklog(cursor) || (!page.isCaughtUp() && !page.entries().isEmpty());
+    return CursorFlags.hasBacklog(cursor);
   }
 
   /** Returns whether the next read can start at once. */

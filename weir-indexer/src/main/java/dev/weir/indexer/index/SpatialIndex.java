@@ -1,5 +1,6 @@
 package dev.weir.indexer.index;
 
+import java.util.Iterator;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
@@ -42,6 +43,9 @@ public final class SpatialIndex {
 
   static final int MAX_LOCKED_ROW_COUNT = 32_768;
 
+  /** Queries wait for about 3 ms at most. */
+  private static final int MAX_LOCKED_UPDATE_COUNT = 8_192;
+
   private final ReadWriteLock lock = new ReentrantReadWriteLock(/* fair= */ true);
   private final RowTable rows;
   private final CellTree cells = new CellTree();
@@ -59,7 +63,7 @@ public final class SpatialIndex {
   private long outdatedCount;
 
   @SuppressWarnings("unused") // Keeps the loads of RowTable.prefetchRows.
-  private volatile long prefetchResult;
+  private long prefetchResult;
 
   public SpatialIndex() {
     this(Hashing.komihash5_0(new SecureRandom().nextLong())::hashBytesToLong);
@@ -75,13 +79,23 @@ public final class SpatialIndex {
 
   /** Takes ownership of the arrays in {@code updates}. */
   public void applyUpdates(List<Update> updates) {
-    lock.readLock().lock();
-    try {
-      prefetchResult = rows.prefetchRows(updates);
-    } finally {
-      lock.readLock().unlock();
-    }
-    runExclusively(() -> updates.forEach(this::applyUpdate));
+    applyPages(List.of(updates).iterator());
+  }
+
+  /**
+   * Applies a prefix of {@code pages} in one hold of the lock, and reads the iterator only then.
+   * Queries and updates take turns, so one page for each turn would fall behind.
+   */
+  public void applyPages(Iterator<List<Update>> pages) {
+    runExclusively(
+        () -> {
+          for (int count = 0; count < MAX_LOCKED_UPDATE_COUNT && pages.hasNext(); ) {
+            List<Update> updates = pages.next();
+            prefetchResult = rows.prefetchRows(updates);
+            updates.forEach(this::applyUpdate);
+            count += updates.size();
+          }
+        });
   }
 
   private void applyUpdate(Update update) {

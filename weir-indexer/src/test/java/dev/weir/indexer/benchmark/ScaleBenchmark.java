@@ -110,7 +110,7 @@ public final class ScaleBenchmark {
   private void measureIndexer(Process indexer, int seconds) throws Exception {
     long startNanos = System.nanoTime();
     waitUntilReady(indexer);
-    System.out.printf("start: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    System.out.printf("start: %.1f s, %d CPU-seconds%n", (System.nanoTime() - startNanos) / 1e9, indexer.info().totalCpuDuration().orElseThrow().toSeconds());
     List<Box> boxes = new ArrayList<>();
     for (int vehicle : new Random(1).ints(VIEWPORT_COUNT, 0, vehicleCount).toArray()) {
       boxes.add(findViewport(vehicle));
@@ -121,7 +121,7 @@ public final class ScaleBenchmark {
       var unused =
           threads.submit(() -> stream.getInputStream().transferTo(OutputStream.nullOutputStream()));
     }
-    runQueries(boxes, WARM_UP_SECONDS);
+    runQueries(boxes, WARM_UP_SECONDS).forEach((name, micros) -> printHistogram("warm-up, " + name, micros));
     Duration startCpu = indexer.info().totalCpuDuration().orElseThrow();
     runQueries(boxes, seconds).forEach(ScaleBenchmark::printHistogram);
     Duration cpu = indexer.info().totalCpuDuration().orElseThrow().minus(startCpu);

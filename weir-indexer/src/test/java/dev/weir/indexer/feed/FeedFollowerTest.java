@@ -95,6 +95,7 @@ class FeedFollowerTest {
         new FeedFollower.Dependencies(
             DEFINITION,
             index,
+            new UpdateQueue(index, executor),
             query -> {
               var page = new CompletableFuture<ChangePage>();
               requests.add(page);

@@ -97,7 +97,8 @@ export function createDensityImage({ columns, rows, counts }) {
     const position = (Math.log(count) / maxLevel) * (DENSITY_STOPS.length - 1);
     const stop = Math.min(Math.floor(position), DENSITY_STOPS.length - 2);
     const color = DENSITY_STOPS[stop].map((low, channel) => low + (DENSITY_STOPS[stop + 1][channel] - low) * (position - stop));
-    pixels.data.set([...color, 255], 4 * index);
+    // The borders stay visible under a sparse area.
+    pixels.data.set([...color, 150 + 30 * position], 4 * index);
   });
   const image = new OffscreenCanvas(columns, rows);
   image.getContext("2d").putImageData(pixels, 0, 0);
