@@ -82,6 +82,9 @@ public final class Indexer implements AutoCloseable {
     resources.push(credentials.startReloading("indexer-credentials"));
     Tls tls =
         credentials.createTls(addResource(new HandshakeScheduler("indexer-tls", System::nanoTime)));
+    // These stop after the ports, which submit to them.
+    Executor queryExecutor = startThreadPool("indexer-query", QUERY_THREAD_COUNT);
+    Executor densityExecutor = startThreadPool("indexer-density", 1);
     loop = addResource(new NettyEventLoop("indexer-loop", settings));
     var respPort =
         new Listener(
@@ -115,9 +118,8 @@ public final class Indexer implements AutoCloseable {
     if (client.getUser() == null) {
       resources.push(new UserPoller(client::forwardQuery, authenticator.getUsers()).start());
     }
-    Executor queryExecutor = startThreadPool("indexer-query", QUERY_THREAD_COUNT);
     Router router =
-        new IndexRoutes(live, authenticator, queryExecutor, startThreadPool("indexer-density", 1))
+        new IndexRoutes(live, authenticator, queryExecutor, densityExecutor)
             .createRouter();
     var httpServer =
         new HttpServer(

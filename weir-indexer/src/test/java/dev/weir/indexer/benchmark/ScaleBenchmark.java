@@ -1,5 +1,8 @@
 package dev.weir.indexer.benchmark;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Objects;
+import java.util.Queue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -179,7 +182,8 @@ public final class ScaleBenchmark {
             results.computeIfAbsent(name, unused -> new ConcurrentHistogram(3)).recordValue(micros);
     List<Future<?>> queries = new ArrayList<>();
     long startNanos = System.nanoTime();
-    try (var redis = new Jedis("127.0.0.1", port)) {
+    var connections = new ConcurrentLinkedQueue<Jedis>();
+    try {
       for (int index = 0; index < 2 * QUERIES_PER_SECOND * seconds; index++) {
         long dueNanos = startNanos + index * 500_000_000L / QUERIES_PER_SECOND;
         LockSupport.parkNanos(dueNanos - System.nanoTime());
@@ -204,7 +208,7 @@ public final class ScaleBenchmark {
         if (index % 2 == 0) {
           submitter.accept("HTTP viewport", () -> getBody(formatPath(box)));
         } else {
-          submitter.accept("GEOSEARCH viewport", () -> searchBox(redis, box));
+          submitter.accept("GEOSEARCH viewport", () -> searchBox(connections, box));
         }
         if (index % (2 * QUERIES_PER_SECOND) == 0) {
           submitter.accept(
@@ -216,6 +220,8 @@ public final class ScaleBenchmark {
       for (Future<?> query : queries) {
         query.get();
       }
+    } finally {
+      connections.forEach(Jedis::close);
     }
     return results;
   }
@@ -228,7 +234,8 @@ public final class ScaleBenchmark {
     }
   }
 
-  private static synchronized Object searchBox(Jedis redis, Box box) {
+  private Object searchBox(Queue<Jedis> connections, Box box) {
+ Jedis redis = Objects.requireNonNullElseGet(connections.poll(), () -> new Jedis("127.0.0.1", port, 60_000));
     double latitude = (box.south() + box.north()) / 2;
     double width = 111.2 * box.getWidth() * Math.cos(Math.toRadians(latitude));
     String arguments =
@@ -238,7 +245,9 @@ public final class ScaleBenchmark {
                 latitude,
                 width,
                 111.2 * (box.north() - box.south()));
-    return redis.sendCommand(Protocol.Command.GEOSEARCH, arguments.split(" "));
+    Object reply = redis.sendCommand(Protocol.Command.GEOSEARCH, arguments.split(" "));
+connections.add(redis);
+return reply;
   }
 
   private void checkViewports(List<Box> boxes) throws IOException {
