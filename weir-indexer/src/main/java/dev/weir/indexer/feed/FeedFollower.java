@@ -32,8 +32,8 @@ public final class FeedFollower implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
   private static final long EXPIRY_INTERVAL_MS = 500;
 
-  /** With fewer, a small cluster's start would wait for round trips. */
-  private static final int MIN_SHARD_COUNT = 4;
+  /** At 3,333 changes/s for each node, a shard then keeps up while a page takes under 0.6 s. */
+  private static final int SHARDS_PER_NODE = 2;
 
   /**
    * How current the index is.
@@ -78,8 +78,8 @@ public final class FeedFollower implements AutoCloseable {
   private boolean hasLoggedLoad;
 
   /**
-   * Starts reading. Consecutive slots share their replicas, so a shard for about each of {@code
-   * nodeCount} nodes asks few of them for a page.
+   * Starts reading. Consecutive slots share their replicas, so each shard asks few of the {@code
+   * nodeCount} nodes for a page.
    *
    * @param bugHandler must stop the process, because the index no longer follows the feed
    */
@@ -102,7 +102,7 @@ public final class FeedFollower implements AutoCloseable {
             new DeduplicatingLog(FeedFollower.class),
             new LongAdder(),
             new LongAdder());
-    int shardCount = Integer.highestOneBit(2 * Math.max(MIN_SHARD_COUNT, nodeCount) - 1);
+    int shardCount = Integer.highestOneBit(2 * SHARDS_PER_NODE * nodeCount - 1);
     int slotCount = Slots.SLOT_COUNT / shardCount;
     for (int firstSlot = 0; firstSlot < Slots.SLOT_COUNT; firstSlot += slotCount) {
       shards.add(new ShardFollower(dependencies, firstSlot, firstSlot + slotCount - 1));
