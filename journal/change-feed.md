@@ -140,3 +140,19 @@ Two generators then ran at once on 4 small nodes, each with 400 writes/s for 100
 | 200 s | 198 s | Caught up, and no gap |
 
 So a backlog reproduces the failure, and consumers that far behind missed nothing. The first run itself cannot be checked again, and this one had no reboots or disk stalls.
+
+## The cost of an indexer
+
+An [indexer](spatial-index.md) may add 15% to the nodes' CPU time. A profile of 6 nodes with 7,000 reports/s and `LATEST`, on an overloaded host, gave it 20% of the samples, and no part above 2.5:
+2.5 to project fields, 2.3 for messages, 1.9 to decompress values, 1.9 for the reply, 1.7 to read states, 1.6 to list keys, and the rest in nine smaller parts.
+
+| Change | Gain |
+|---|---|
+| `FIELDS` finds the extents of tokens itself, in place of Jackson's parser, which decodes every name and number | 4.0 to 4.2 µs, and then 2.3 to 2.4 µs for a report of 1 KB, in three alternating runs of a loop. A test compares what both accept. |
+| The indexer polls every 200 ms, and each request goes to a replica of its slots | Not measured alone. See the intervals above. |
+| A listing rejects a key by its last byte, before it copies or hashes it | Not measured alone. A history key now costs one table lookup, and no longer counts towards a listing's bytes. |
+| The last 64 written and the last 64 read blocks of the log stay in memory, in place of 8 written ones | Reading blocks had 2.1% of the samples with consumers that were behind, and then under 0.2%. The runs had 6 and 4 nodes. |
+
+Stopping the scan of a value at its last selected field would be faster still, but would accept a truncated value as JSON.
+
+Wrong guess: that one shard for each node keeps up. On saturated nodes with a write p99 of 100 ms, four shards delivered about 10,000 of 13,333 changes a second, because each waits for its page of at most 1,000 keys. There are now two for each node.

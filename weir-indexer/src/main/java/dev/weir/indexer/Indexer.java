@@ -119,8 +119,7 @@ public final class Indexer implements AutoCloseable {
       resources.push(new UserPoller(client::forwardQuery, authenticator.getUsers()).start());
     }
     Router router =
-        new IndexRoutes(live, authenticator, queryExecutor, densityExecutor)
-            .createRouter();
+        new IndexRoutes(live, authenticator, queryExecutor, densityExecutor).createRouter();
     var httpServer =
         new HttpServer(
             settings,

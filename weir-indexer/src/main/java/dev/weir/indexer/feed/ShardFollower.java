@@ -1,6 +1,5 @@
 package dev.weir.indexer.feed;
 
-import java.util.concurrent.CompletableFuture;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
 import dev.weir.client.WeirException;
@@ -11,6 +10,7 @@ import dev.weir.protocol.CursorFlags;
 import dev.weir.protocol.ErrorCode;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the change feed of a range of slots to the index, one page at a time.
  *
- * <p>Thread ownership: its steps run one after another. The getters are
- * thread-safe.
+ * <p>Thread ownership: its steps run one after another. The getters are thread-safe.
  */
 final class ShardFollower {
   /** Longer intervals cost the nodes less, and add to the lag (journal/change-feed.md). */
@@ -88,7 +87,9 @@ final class ShardFollower {
         .exceptionally(dependencies::reportBug);
   }
 
-  /** Parses on the client's thread, so that the decoded reply is garbage before it can be copied. */
+  /**
+   * Parses on the client's thread, so that the decoded reply is garbage before it can be copied.
+   */
   private CompletableFuture<ChangePage> applyEntries(ChangePage page) {
     var position = new ChangePage(List.of(), page.cursor());
     return page.entries().isEmpty()

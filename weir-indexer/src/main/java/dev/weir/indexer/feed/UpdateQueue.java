@@ -27,7 +27,8 @@ final class UpdateQueue {
   CompletableFuture<Void> submitUpdates(List<SpatialIndex.Update> updates) {
     var page = new Page(updates, new CompletableFuture<>());
     pages.add(page);
-    return CompletableFuture.runAsync(this::applyPages, executor).thenCompose(unused -> page.result);
+    return CompletableFuture.runAsync(this::applyPages, executor)
+        .thenCompose(unused -> page.result);
   }
 
   /** Each page has a call, and each call applies at least one page if there is any. */

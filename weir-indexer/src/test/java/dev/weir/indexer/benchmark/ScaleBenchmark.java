@@ -1,8 +1,5 @@
 package dev.weir.indexer.benchmark;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Objects;
-import java.util.Queue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,9 +19,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -113,7 +113,10 @@ public final class ScaleBenchmark {
   private void measureIndexer(Process indexer, int seconds) throws Exception {
     long startNanos = System.nanoTime();
     waitUntilReady(indexer);
-    System.out.printf("start: %.1f s, %d CPU-seconds%n", (System.nanoTime() - startNanos) / 1e9, indexer.info().totalCpuDuration().orElseThrow().toSeconds());
+    System.out.printf(
+        "start: %.1f s, %d CPU-seconds%n",
+        (System.nanoTime() - startNanos) / 1e9,
+        indexer.info().totalCpuDuration().orElseThrow().toSeconds());
     List<Box> boxes = new ArrayList<>();
     for (int vehicle : new Random(1).ints(VIEWPORT_COUNT, 0, vehicleCount).toArray()) {
       boxes.add(findViewport(vehicle));
@@ -124,7 +127,8 @@ public final class ScaleBenchmark {
       var unused =
           threads.submit(() -> stream.getInputStream().transferTo(OutputStream.nullOutputStream()));
     }
-    runQueries(boxes, WARM_UP_SECONDS).forEach((name, micros) -> printHistogram("warm-up, " + name, micros));
+    runQueries(boxes, WARM_UP_SECONDS)
+        .forEach((name, micros) -> printHistogram("warm-up, " + name, micros));
     Duration startCpu = indexer.info().totalCpuDuration().orElseThrow();
     runQueries(boxes, seconds).forEach(ScaleBenchmark::printHistogram);
     Duration cpu = indexer.info().totalCpuDuration().orElseThrow().minus(startCpu);
@@ -235,7 +239,9 @@ public final class ScaleBenchmark {
   }
 
   private Object searchBox(Queue<Jedis> connections, Box box) {
- Jedis redis = Objects.requireNonNullElseGet(connections.poll(), () -> new Jedis("127.0.0.1", port, 60_000));
+    Jedis redis =
+        Objects.requireNonNullElseGet(
+            connections.poll(), () -> new Jedis("127.0.0.1", port, 60_000));
     double latitude = (box.south() + box.north()) / 2;
     double width = 111.2 * box.getWidth() * Math.cos(Math.toRadians(latitude));
     String arguments =
@@ -246,8 +252,8 @@ public final class ScaleBenchmark {
                 width,
                 111.2 * (box.north() - box.south()));
     Object reply = redis.sendCommand(Protocol.Command.GEOSEARCH, arguments.split(" "));
-connections.add(redis);
-return reply;
+    connections.add(redis);
+    return reply;
   }
 
   private void checkViewports(List<Box> boxes) throws IOException {
