@@ -42,6 +42,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 | [Direct requests](direct-requests.md), their [fallback](direct-fallback.md), [frames](write-frames.md) and [compression](value-compression.md) | |
 | [Load never selects a coordinator](client-overload.md) | The changes to coordinators in [client congestion](client-congestion.md) and [client stalls](client-stalls.md) |
 | [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
+| [Two keys in one write](latest-key.md), [batch writes and imports](bulk-writes.md), and [the Kafka sink](kafka-sink.md) | |
 | [A batch as the unit of the write path](batched-store-path.md) | |
 | [The log keeps compressed values](compress-once.md) | Decompression on arrival, in [value compression](value-compression.md) |
 | [The loop's interval follows the clients](pass-cost.md), and the cost of rebuilds and checkpoints | |
