@@ -52,13 +52,15 @@ So the node mostly waited for its windows, and three quarters of all listed keys
 | Also returned credits, and a starved node sheds | Reboot | 8 | 18 | 24 | 618,000; 170,000 |
 | The same | Reboot | 13 | 36 | 48 | 670,000; 120,000 |
 | All changes | Reboot, with a start of 11 s | 11 | 34 | Over 36 | 632,000; 95,000 |
+| All changes, directly before the next row | Reboot | 13 | 30 | 42 | 524,000; 68,000 |
+| Before | Reboot | Not recorded | 36 | Over 42 | 635,000; 576,000 |
 | Before | Refill of 1.56 million keys | 13 | 50 | 50 | 2.05; 1.8 million |
 | The first four changes | Refill of 1.28 million keys | 5 | 28 | 30 | 1.43 million; 54,000 |
 | All but the least rate and the fuller pages | 10 s of outage at three times the fleet's rate | 8 | Over 50 | Over 50 | |
 
-The listings are counted until the node healed. In the runs of 34 and 36 s and in the last one, the node shed its live writes, and its sources served it little faster than it missed them.
-**The counts show less work, but the times do not show a gain at high steal time.** A repetition of the short outage with all changes overloaded the cluster before the node returned, at 13 cores of steal time, and so measured nothing.
-The healing after the triple fault and a 5-minute outage were not measured.
+The listings are counted until the node healed. In the later builds at high steal time, the node shed its live writes, and its sources served it little faster than it missed them.
+**The counts show less work, but the times show only a small gain at high steal time, and none for hints.** A repetition of the short outage with all changes overloaded the cluster before the node returned, at 13 cores of steal time, and so measured nothing.
+These runs read no writes back. The healing after the triple fault and a 5-minute outage were not measured.
 
 ## Other designs
 
