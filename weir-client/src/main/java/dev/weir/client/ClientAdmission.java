@@ -44,6 +44,13 @@ final class ClientAdmission {
     pendingBytes.addAndGet(sizeBytes);
   }
 
+  /** Counts each free operation as 1 KiB, as a flow's queue does. */
+  long estimateFreeBytes() {
+    return Math.min(
+        config.maxPendingBytes() - pendingBytes.get(),
+        ((long) config.maxPendingRequestCount() - pendingCount.get()) << 10);
+  }
+
   void release(int sizeBytes) {
     pendingBytes.addAndGet(-sizeBytes);
     pendingCount.decrementAndGet();

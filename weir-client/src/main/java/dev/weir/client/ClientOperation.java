@@ -34,6 +34,9 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
 
   @Nullable ClientOperation<?> next;
 
+  /** Null for an operation that belongs to no flow. */
+  ClientFlows.@Nullable Request flowRequest;
+
   /** Set once the result is final. Attempts that are still in flight are then ignored. */
   boolean done;
 
@@ -175,6 +178,13 @@ final class ClientOperation<T> implements OutboundRequest.Encodable {
     replyConnection = connection;
     replyTransferEndNanos = transferEndNanos;
     return true;
+  }
+
+  /** See {@link ClientFlows.Request#recordCopyLatency}. */
+  void recordCopyLatency(ServerNode replica, long latencyNanos) {
+    if (flowRequest != null) {
+      flowRequest.recordCopyLatency(replica, latencyNanos);
+    }
   }
 
   boolean hasContext() {

@@ -270,6 +270,7 @@ final class DirectAttempt<T> {
       }
       return;
     }
+    operation.recordCopyLatency(connection.node, nowNanos - startNanos);
     connection.isVoting = ReplicaAck.isFull(parsed.vote());
     if (isWrite()) {
       connection.isStoringCopies = parsed.vote() != ReplicaAck.NONE;

@@ -253,6 +253,8 @@ final class DirectRouter {
         promptCount += connection.isStoringCopies && !connection.node.isSilent() ? 1 : 0;
       } else if (state == ReplicaState.LAGGING) {
         lagging = connection;
+        // A replica that has to fetch its writes has no spare capacity.
+        operation.recordCopyLatency(connection.node, ReplicaState.MAX_LAG_NANOS);
       }
     }
     if (!isWrite && !haveEqualStamps(recipients)) {
@@ -263,14 +265,16 @@ final class DirectRouter {
     } else {
       sortByReadDelay(recipients, nowNanos);
     }
-    boolean needsSpareCopy = storingCount < REPLICA_COUNT;
+    // A flood makes its own replicas late. Its hints would carry the overload to the fallbacks.
+    boolean isFlood = isWrite && operation.flowRequest != null && operation.flowRequest.isPartOfFlood();
+    boolean needsSpareCopy = storingCount < REPLICA_COUNT && !isFlood;
     var attempt =
         new DirectAttempt<>(
             dispatcher, operation, recipients, lagging, fallback, needsSpareCopy, nowNanos);
     attempt.sendCopies(DirectRole.PRIMARY, nowNanos);
     if (isWrite && promptCount < 2) {
       attempt.handleLateQuorum(nowNanos);
-    } else {
+    } else if (!isFlood) {
       (isWrite && (needsSpareCopy || lagging != null) ? degradedWrites : otherAttempts)
           .add(attempt);
     }

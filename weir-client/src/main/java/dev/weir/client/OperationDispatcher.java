@@ -72,6 +72,7 @@ final class OperationDispatcher {
   final CoordinatorRouter router = new CoordinatorRouter(address -> new ServerNode(address, this));
 
   final DirectRouter directRouter;
+  private final ClientFlows flows;
 
   /** The other dispatcher of this event loop: one runs the writes, and one the reads. */
   private @Nullable OperationDispatcher sibling;
@@ -94,6 +95,7 @@ final class OperationDispatcher {
     this.refreshRequester = refreshRequester;
     this.flushScheduler = new FlushScheduler(eventLoop);
     this.directRouter = new DirectRouter(this, router);
+    this.flows = new ClientFlows(this, admission, this::startFirstAttempt);
     this.submissions = new SubmissionQueue(eventLoop, admission, config, this::startOperation);
   }
 
@@ -119,6 +121,10 @@ final class OperationDispatcher {
   }
 
   <T> CompletableFuture<T> submit(ClientOperation<T> operation) {
+    RefusedException refusal = flows.findEarlyRefusal(operation.command);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     byte[] value = operation.command instanceof WriteCommand write ? write.value() : null;
     if (value != null && directRouter.isEligible(operation)) {
       operation.compressedValue = dictionaries.compressValue(value);
@@ -187,7 +193,13 @@ final class OperationDispatcher {
     getBudget(operation).recordOperation(operation);
     if (isExpired(operation, nowNanos)) {
       failWithTimeout(operation);
-    } else if (directRouter.isEligible(operation)) {
+    } else {
+      flows.submitOperation(operation, nowNanos);
+    }
+  }
+
+  private void startFirstAttempt(ClientOperation<?> operation, long nowNanos) {
+    if (directRouter.isEligible(operation)) {
       operation.activeAttemptCount++; // Also while it waits.
       if (!(operation.command instanceof GetCommand
           && sibling != null
@@ -280,7 +292,7 @@ final class OperationDispatcher {
     if (result instanceof MultiGetBatch.Results results) {
       retryKeys(operation, node, results, nowNanos);
     }
-    finishOperation(operation).complete(result);
+    finishOperation(operation, result).complete(result);
   }
 
   /**
@@ -297,7 +309,7 @@ final class OperationDispatcher {
   /** Records no latency, which would put the hedge delay below that of a coordinator. */
   <T> void completeDirectly(ClientOperation<T> operation, T result) {
     counters.directResults.increment();
-    finishOperation(operation).complete(result);
+    finishOperation(operation, result).complete(result);
   }
 
   /** Replaces a direct attempt with a coordinated one. */
@@ -532,6 +544,7 @@ final class OperationDispatcher {
       failWithTimeout(oldest);
     }
     directRouter.runTick(nowNanos);
+    flows.runTick(nowNanos);
     List<ServerNode> nodes = router.getNodes();
     roundTripSampler.runTick(nodes, nowNanos);
     boolean isPathStalled = stallDetector.runTick(nodes, nowNanos);
@@ -627,10 +640,13 @@ final class OperationDispatcher {
     } else if (reported instanceof RefusedException && operation.possiblyStoredCount > 0) {
       reported = new OutcomeUnknownException(ErrorCode.UNAVAILABLE, failure.getDetail());
     }
-    finishOperation(operation).completeExceptionally(reported);
+    finishOperation(operation, null).completeExceptionally(reported);
   }
 
-  private <T> CompletableFuture<T> finishOperation(ClientOperation<T> operation) {
+  private <T> CompletableFuture<T> finishOperation(ClientOperation<T> operation, @Nullable T result) {
+    if (operation.flowRequest != null) {
+      operation.flowRequest.finish(result);
+    }
     pending.remove(operation);
     admission.release(operation.command.getSizeBytes());
     return operation.finish();

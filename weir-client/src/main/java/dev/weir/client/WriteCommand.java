@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import dev.weir.protocol.WritePriority;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
@@ -29,6 +30,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
   private static final byte[] CONTEXT = encodeWord("CONTEXT");
   private static final byte[] TTL = encodeWord("TTL");
   private static final byte[] LATEST = encodeWord("LATEST");
+  private static final byte[] PRIORITY = encodeWord("PRIORITY");
   private static final byte[] ATTEMPT = encodeWord("ATTEMPT");
 
   private static final WriteCommand FINISHED =
@@ -54,6 +56,7 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
             + (options.context == null ? 0 : 2)
             + (options.ttlSeconds == 0 ? 0 : 2)
             + (options.latestKey == null ? 0 : 2)
+            + (options.priority == WritePriority.NORMAL ? 0 : 2)
             + (attemptNumber <= 1 ? 0 : 2));
     RespWriter.writeBulkString(output.writeBytes(value == null ? DELETE : PUT), key);
     if (value != null) {
@@ -74,6 +77,9 @@ record WriteCommand(byte[] key, byte @Nullable [] value, WriteOptions options)
     }
     if (options.latestKey != null) {
       RespWriter.writeBulkString(output.writeBytes(LATEST), options.latestKey);
+    }
+    if (options.priority != WritePriority.NORMAL) {
+      RespWriter.writeBulkString(output.writeBytes(PRIORITY), options.priority.name());
     }
     if (attemptNumber > 1) {
       RespWriter.writeBulkDecimal(output.writeBytes(ATTEMPT), attemptNumber);

@@ -1,5 +1,6 @@
 package dev.weir.client;
 
+import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null, null);
+  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null, null, WritePriority.NORMAL);
 
   final byte @Nullable [] writer;
   final long epoch;
@@ -32,6 +33,8 @@ public final class WriteOptions {
   /** Null if the age counts from the start of the timeout. */
   final @Nullable Long receivedNanos;
 
+  final WritePriority priority;
+
   private WriteOptions(
       byte @Nullable [] writer,
       long epoch,
@@ -40,7 +43,9 @@ public final class WriteOptions {
       long ttlSeconds,
       byte @Nullable [] latestKey,
       @Nullable Long startNanos,
-      @Nullable Long receivedNanos) {
+      @Nullable Long receivedNanos,
+      WritePriority priority) {
+    this.priority = priority;
     this.writer = writer;
     this.epoch = epoch;
     this.sequence = sequence;
@@ -62,7 +67,7 @@ public final class WriteOptions {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
     return new WriteOptions(
-        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null, null);
+        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null, null, WritePriority.NORMAL);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -85,7 +90,7 @@ public final class WriteOptions {
         ttlSeconds,
         latestKey,
         startNanos,
-        receivedNanos);
+        receivedNanos, priority);
   }
 
   /**
@@ -100,7 +105,7 @@ public final class WriteOptions {
       throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
     }
     return new WriteOptions(
-        writer, newEpoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos);
+        writer, newEpoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos, priority);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -116,7 +121,7 @@ public final class WriteOptions {
         ttl.plusSeconds(1).minusNanos(1).toSeconds(),
         latestKey,
         startNanos,
-        receivedNanos);
+        receivedNanos, priority);
   }
 
   /**
@@ -133,7 +138,15 @@ public final class WriteOptions {
         ttlSeconds,
         newLatestKey.clone(),
         startNanos,
-        receivedNanos);
+        receivedNanos, priority);
+  }
+
+  /**
+   * Returns a copy with {@code newPriority}. A {@link WritePriority#LOW} write waits while its
+   * replicas have no spare capacity, and fails with {@code OVERLOADED} after half of the timeout.
+   */
+  public WriteOptions withPriority(WritePriority newPriority) {
+    return new WriteOptions(writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos, requireNonNull(newPriority, "priority"));
   }
 
   /**
@@ -143,7 +156,7 @@ public final class WriteOptions {
    */
   public WriteOptions withStartNanos(long newStartNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, latestKey, newStartNanos, receivedNanos);
+        writer, epoch, sequence, context, ttlSeconds, latestKey, newStartNanos, receivedNanos, priority);
   }
 
   /**
@@ -153,6 +166,6 @@ public final class WriteOptions {
    */
   public WriteOptions withReceivedNanos(long newReceivedNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, newReceivedNanos);
+        writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, newReceivedNanos, priority);
   }
 }

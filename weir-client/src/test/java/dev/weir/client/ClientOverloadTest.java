@@ -1,5 +1,8 @@
 package dev.weir.client;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import dev.weir.protocol.WritePriority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
@@ -19,7 +22,7 @@ class ClientOverloadTest extends ClientTestBase {
 
   private List<CompletableFuture<WriteOutcome>> putLargeValues(int writeCount) {
     return IntStream.range(0, writeCount)
-        .mapToObj(index -> client.put(key, LARGE_VALUE, WriteOptions.NONE))
+        .mapToObj(index -> client.put(cluster.createKey(0, index), LARGE_VALUE, WriteOptions.NONE))
         .toList();
   }
 
@@ -43,6 +46,36 @@ class ClientOverloadTest extends ClientTestBase {
     putLargeValues(200);
     assertAcknowledged(putMany(100, WriteOptions.NONE));
     waitUntil(() -> getAllCommands().size() == 300);
+  }
+
+  @Test
+  void refusesTheExcessOfOneTagUnsentAndServesOtherTags() {
+    connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofSeconds(4)));
+    cluster.nodes.forEach(node -> node.dropFilter = arguments -> Arrays.equals(arguments[1], key));
+
+    var flood = Stream.generate(() -> client.put(key, VALUE, WriteOptions.NONE)).limit(1_000).toList();
+
+    assertAcknowledged(putMany(100, WriteOptions.NONE));
+    assertThat(assertFailure(flood.get(999), RefusedException.class, ErrorCode.OVERLOADED))
+        .hasMessageContaining("hash tag");
+    assertThat(getAllCommands()).hasSize(256 + 100);
+  }
+
+  @Test
+  void holdsBackWritesOfLowPriorityWhileOthersPass() {
+    connectClient(builder -> builder.eventLoopThreadCount(1));
+    var gate = new CompletableFuture<Void>();
+    cluster.nodes.forEach(node -> node.replyGate = gate);
+
+    var backlog = putMany(500, WriteOptions.NONE.withPriority(WritePriority.LOW));
+    var live = putMany(100, WriteOptions.NONE);
+    waitUntil(() -> getAllCommands().size() >= 16 + 100);
+    waitForTicks(3);
+
+    assertThat(getAllCommands()).filteredOn(it -> it.endsWith("PRIORITY LOW")).hasSize(16);
+    gate.complete(null);
+    assertAcknowledged(live);
+    assertAcknowledged(backlog);
   }
 
   @Test

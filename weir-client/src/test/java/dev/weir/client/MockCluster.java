@@ -54,8 +54,10 @@ final class MockCluster implements AutoCloseable {
 
   /** Returns a key in the slot range {@code rangeIndex} that ends with {@code suffix}. */
   byte[] createKey(int rangeIndex, Object suffix) {
+    // Numbered keys have their own tags, so that no flow's window limits them.
+    String tagPrefix = suffix instanceof Integer ? suffix + "." : "";
     for (int tag = 0; ; tag++) {
-      byte[] key = ("{" + tag + "}" + suffix).getBytes(UTF_8);
+      byte[] key = ("{" + tagPrefix + tag + "}" + suffix).getBytes(UTF_8);
       int slot = Slots.getSlot(key);
       if (slot >= getFirstSlot(rangeIndex) && slot < getFirstSlot(rangeIndex + 1)) {
         return key;

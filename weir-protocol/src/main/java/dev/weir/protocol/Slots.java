@@ -1,5 +1,6 @@
 package dev.weir.protocol;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 /** Maps keys to slots as Redis Cluster does, so that stock cluster clients route to a replica. */
 public final class Slots {
   public static final int SLOT_COUNT = 16_384;
@@ -31,6 +32,13 @@ public final class Slots {
           "shardCount=" + shardCount + " is outside 1.." + SLOT_COUNT);
     }
     return getSlot(key) * shardCount / SLOT_COUNT;
+  }
+
+  /** Returns a hash of the hash tag of {@code key}, or of the whole key if it has none. */
+  public static long hashTag(byte[] key) {
+    int tagEnd = findTagEnd(key);
+    int start = tagEnd < 0 ? 0 : findTagStart(key);
+    return Hashing.xxh3_64().hashBytesToLong(key, start, (tagEnd < 0 ? key.length : tagEnd) - start);
   }
 
   /** Returns the index of the first byte of the hash tag, for a {@code key} that has one. */

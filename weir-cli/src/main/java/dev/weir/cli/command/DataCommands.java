@@ -1,5 +1,6 @@
 package dev.weir.cli.command;
 
+import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -86,6 +87,12 @@ public final class DataCommands {
         description = "Replaces the siblings that `weir get --json` returned with this token.")
     @Nullable String context;
 
+    @Option(
+        names = "--priority",
+        paramLabel = "normal|low",
+        description = "A low priority uses only the capacity that other requests leave.")
+    WritePriority priority = WritePriority.NORMAL;
+
     WriteOptions getWriteOptions() {
       WriteOptions result = WriteOptions.NONE;
       if (writer != null && sequence != null) {
@@ -95,7 +102,7 @@ public final class DataCommands {
       } else if (epoch != null) {
         throw new IllegalArgumentException("--epoch needs --writer and --seq");
       }
-      return context == null ? result : result.withContext(context);
+      return (context == null ? result : result.withContext(context)).withPriority(priority);
     }
 
     int printOutcome(CompletableFuture<WriteOutcome> write) {
@@ -174,7 +181,7 @@ public final class DataCommands {
     int execute(WeirClient client, byte[] keyBytes) {
       WriteOptions write = getWriteOptions();
       if (writer == null && context == null) {
-        write = WriteOptions.ofContext(getResult(client.get(keyBytes)).context());
+        write = write.withContext(getResult(client.get(keyBytes)).context());
       }
       return printOutcome(client.delete(keyBytes, write));
     }

@@ -162,6 +162,8 @@ class ProxyTest {
         "KV.PUT k " + "v".repeat((1 << 20) + 1),
         "KV.PUT {r}1 v WRITER w SEQ 1 LATEST {s}",
         "KV.PUT {r}1 v WRITER w SEQ 1 LATEST {r}" + "k".repeat(1024),
+        "KV.PUT low v WRITER w SEQ 1 PRIORITY LOW",
+        "KV.PUT low v PRIORITY HIGH",
         "SET k v",
         "PING",
         "COMMAND",

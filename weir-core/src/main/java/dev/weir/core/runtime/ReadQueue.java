@@ -27,6 +27,10 @@ public final class ReadQueue {
     maxRunningCount = count;
   }
 
+  public boolean hasWaitingRead() {
+    return !waitingGrants.isEmpty();
+  }
+
   /** Fails with a refusal unless {@code read} can start within {@code maxWaitNanos}. */
   public <T> CompletableFuture<T> submitRead(
       long maxWaitNanos, Supplier<CompletableFuture<T>> read) {

@@ -119,6 +119,11 @@ public final class DataService implements DataBackend {
         rangeMetrics.wrapCallback(callback, receivedNanos, page -> ReadSource.QUORUM));
   }
 
+  /** See {@link RangeCoordinator#hasBacklog}. */
+  public boolean hasRangeBacklog(PageQuery query) {
+    return ranges.hasBacklog(query);
+  }
+
   /** A drain does not wait for it, because a consumer can repeat it on any node. */
   public void readChanges(
       ChangeQuery query, long deadlineStartNanos, ResultCallback<ChangeResult> callback) {

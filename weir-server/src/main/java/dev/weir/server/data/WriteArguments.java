@@ -1,5 +1,6 @@
 package dev.weir.server.data;
 
+import dev.weir.protocol.WritePriority;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,8 @@ public record WriteArguments(
     byte @Nullable [] context,
     byte @Nullable [] ttl,
     byte @Nullable [] epoch,
-    byte @Nullable [] latestKey) {
+    byte @Nullable [] latestKey,
+    byte @Nullable [] priority) {
 
   /**
    * Checks the syntax; the coordinator checks the limits. {@code value} is null for a delete.
@@ -41,6 +43,22 @@ public record WriteArguments(
         context,
         ttl == null ? 0 : Arguments.parseInteger("TTL", ttl, 1),
         /* hasEarlierCopy= */ false,
-        latestKey == null ? null : new Key(latestKey));
+        latestKey == null ? null : new Key(latestKey),
+        /* compressedValue= */ null,
+        parsePriority(priority));
+  }
+
+  /** Throws {@link RequestException} unless {@code argument} is absent or a priority. */
+  public static WritePriority parsePriority(byte @Nullable [] argument) {
+    if (argument == null) {
+      return WritePriority.NORMAL;
+    }
+    for (WritePriority priority : WritePriority.values()) {
+      if (Arguments.matchesKeyword(argument, priority.name())) {
+        return priority;
+      }
+    }
+    throw new RequestException(
+        "PRIORITY must be NORMAL or LOW, but is " + Arguments.quoteArgument(argument));
   }
 }

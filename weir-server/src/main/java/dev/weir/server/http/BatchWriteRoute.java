@@ -1,5 +1,6 @@
 package dev.weir.server.http;
 
+import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/kv}: what one line means. {@link BatchWriteStream} moves the lines. */
 record BatchWriteRoute(DataService service, RouteTracer tracer) implements Router.Handler {
-  static final Set<String> PARAMETER_NAMES = Set.of();
-
   private static final List<String> FIELD_NAMES =
       List.of("key", "value", "delete", "writer", "seq", "context", "ttl", "epoch", "latest");
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
@@ -78,11 +77,18 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
     }
   }
 
+  /** Throws unless the parameters of {@code call} are valid. */
+  static WritePriority parsePriority(HttpCall call) {
+    call.checkParameterNames(Set.of("priority"));
+    return WriteArguments.parsePriority(call.parameters().get("priority"));
+  }
+
   /** Runs on the node's event loop. The future completes when every line has its result. */
   CompletableFuture<Void> writeLines(HttpCall call, List<LineWrite> lines) {
     RequestTrace trace = tracer.startTrace(call, RequestKind.WRITE, "POST /v1/kv");
     WriteRequest first = lines.isEmpty() ? null : lines.get(0).request;
     trace.setKeys(first == null ? new byte[0] : first.key().getBytes(), lines.size());
+    WritePriority priority = parsePriority(call);
     for (LineWrite line : lines) {
       if (line.request == null) {
         continue;
@@ -90,7 +96,7 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
       try {
         call.caller().checkWrite(line.request);
         service.admitRequest(call.receivedNanos());
-        service.write(line.request, call.receivedNanos(), call.deadlineStartNanos(), line);
+        service.write(line.request.withPriority(priority), call.receivedNanos(), call.deadlineStartNanos(), line);
       } catch (RequestException e) {
         line.onFailure(e.getCode(), e.getMessage());
       }
@@ -113,7 +119,7 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
       throw new RequestException("a line needs a key, and either a value or \"delete\": true");
     }
     Key key = Arguments.parseKey(Objects.requireNonNull(fields[0]));
-    return new WriteArguments(fields[3], fields[4], fields[5], fields[6], fields[7], fields[8])
+    return new WriteArguments(fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], null)
         .toRequest(key, fields[1]);
   }
 }

@@ -271,6 +271,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
     } catch (HttpError e) {
       refusal = e;
+    } catch (RequestException e) {
+      refusal = HttpError.of(e.getCode(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       refusal = reportFailure("HTTP decoding", e);
     }
@@ -293,7 +295,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void startBatchWrite(
       ChannelHandlerContext context, HttpRequest request, BatchWriteRoute route) {
-    createCall(context, request, new byte[0]).checkParameterNames(BatchWriteRoute.PARAMETER_NAMES);
+    BatchWriteRoute.parsePriority(createCall(context, request, new byte[0]));
     var stream =
         new BatchWriteStream(
             new BatchConnection(context, request, route),

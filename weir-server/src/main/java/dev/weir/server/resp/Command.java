@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** The commands, most frequent first. */
 enum Command {
   DIRECT_WRITE(Kind.WRITE, Permission.WRITE_SOME_KEYS, 1, 1),
-  KV_PUT(Kind.WRITE, Permission.WRITE_KEY, 2, 16),
+  KV_PUT(Kind.WRITE, Permission.WRITE_KEY, 2, 18),
   DIRECT_READ(Kind.READ, Permission.READ_KEY, 2, 2),
   KV_GET(Kind.READ, Permission.READ_KEY, 1, 2),
   KV_MGET(Kind.READ, Permission.READ_SOME_KEYS, 1, Integer.MAX_VALUE),
   KV_MGETSTALE(Kind.READ, Permission.READ_SOME_KEYS, 1, Integer.MAX_VALUE),
-  KV_DEL(Kind.WRITE, Permission.WRITE_KEY, 1, 11),
+  KV_DEL(Kind.WRITE, Permission.WRITE_KEY, 1, 13),
   GET(Kind.READ, Permission.READ_KEY, 1, 1),
   KV_RANGE(Kind.READ, Permission.READ_SOME_KEYS, 1, 15),
   KV_SCAN(Kind.KEYLESS_READ, Permission.READ_SOME_KEYS, 0, 13),

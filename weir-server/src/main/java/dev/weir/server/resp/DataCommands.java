@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataCommands {
   private static final List<String> WRITE_OPTIONS =
-      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH", "ATTEMPT", "LATEST");
+      List.of("WRITER", "SEQ", "CONTEXT", "TTL", "EPOCH", "ATTEMPT", "LATEST", "PRIORITY");
 
   /** Bounds what an unordered connection, which gets no backpressure, can queue. */
   private static final int MAX_OPERATION_COUNT = 16_384;
@@ -234,7 +234,7 @@ final class DataCommands {
   private static WriteRequest parseWrite(byte[][] arguments, byte @Nullable [] value) {
     byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, value == null ? 2 : 3);
     WriteRequest request =
-        new WriteArguments(values[0], values[1], values[2], values[3], values[4], values[6])
+        new WriteArguments(values[0], values[1], values[2], values[3], values[4], values[6], values[7])
             .toRequest(new Key(arguments[1]), value);
     boolean isRetry = values[5] != null && Arguments.parseInteger("ATTEMPT", values[5], 1) > 1;
     if (isRetry && request.writer() == null) {

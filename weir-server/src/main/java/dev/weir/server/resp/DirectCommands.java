@@ -1,5 +1,6 @@
 package dev.weir.server.resp;
 
+import dev.weir.protocol.WritePriority;
 import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
@@ -93,7 +94,8 @@ record DirectCommands(DataCommands data, DataService service, DictionaryLimit di
               record.ttlSeconds(),
               /* hasEarlierCopy= */ false,
               record.latestKey() == null ? null : new Key(record.latestKey()),
-              record.compressedValue());
+              record.compressedValue(),
+              WritePriority.NORMAL);
       batch.addWrite(request, record.time(), record.recipients());
     }
     Objects.requireNonNull(call.trace)

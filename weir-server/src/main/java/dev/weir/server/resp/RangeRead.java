@@ -51,6 +51,11 @@ final class RangeRead extends EntryPageRead<RangeResult> {
   }
 
   @Override
+  boolean hasBacklog() {
+    return service.hasRangeBacklog(query);
+  }
+
+  @Override
   void readPage(long deadlineStartNanos) {
     service.readRange(query, call.receipt.receivedNanos(), deadlineStartNanos, this);
   }

@@ -57,6 +57,32 @@ class KeySequencerTest {
   }
 
   @Test
+  void runsOneRangeReadAtATimeWhileOthersWaitAtTheNode() {
+    List<KeySequencer.Operation> started = new ArrayList<>();
+    hasReadBacklog = true;
+    for (int index = 0; index < 100; index++) {
+      sequencer.submitAfterWrites(
+          new KeySequencer.Operation(0, false) {
+            @Override
+            void start() {
+              started.add(this);
+            }
+
+            @Override
+            boolean hasBacklog() {
+              return hasReadBacklog;
+            }
+          });
+    }
+    assertThat(started).hasSize(1);
+
+    hasReadBacklog = false;
+    sequencer.finishOperation(started.remove(0));
+
+    assertThat(started).hasSize(16);
+  }
+
+  @Test
   void narrowsOnlyAnOrderedConnectionsWindowDuringAReadBacklog() {
     hasReadBacklog = true;
     for (int keyHash = 0; keyHash < 200; keyHash++) {

@@ -1,5 +1,7 @@
 package dev.weir.core.request.coordinator;
 
+import dev.weir.protocol.admission.FlowId;
+import dev.weir.protocol.WritePriority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -53,6 +55,8 @@ public final class Coordinator {
       long hedgeCount,
       long readRepairCount) {}
 
+  private static final FlowId LOW_PRIORITY_FLOW = new FlowId(WritePriority.LOW, "all clients");
+
   private static final long ADMISSION_INTERVAL_MS = 100;
   private static final long NORMAL_LATENCY_NANOS = MILLISECONDS.toNanos(10);
   private static final int READ_BACKLOG_COUNT = 1_024;
@@ -72,6 +76,8 @@ public final class Coordinator {
   private final Admission writeAdmission;
   private final Admission readAdmission;
   private final ReadResources readResources;
+  private final CoordinatorFlows<WriteOutcome> writeFlows;
+  private final CoordinatorFlows<ReadResult> readFlows;
   private final StartupQueue waitingWrites;
   private final StartupQueue waitingReads;
   final RequestMetrics writeMetrics;
@@ -105,6 +111,9 @@ public final class Coordinator {
     readMetrics = new RequestMetrics(context.loop());
     startNanos = context.loop().getNanos();
     timeoutNanos = MILLISECONDS.toNanos(context.settings().get(TIMEOUT_MS));
+    long maxWaitingBytes = context.settings().get(MAX_WRITE_BYTES);
+    writeFlows = new CoordinatorFlows<>(context.loop(), timeoutNanos, maxWaitingBytes, outcome -> 0);
+    readFlows = new CoordinatorFlows<>(context.loop(), timeoutNanos, maxWaitingBytes, ReadResult::estimateHeapBytes);
     sendsSpareCopy = context.settings().get(SPARE_COPY);
   }
 
@@ -136,13 +145,32 @@ public final class Coordinator {
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<WriteOutcome> callback) {
+    writeFlows.submitRequest(
+        request.priority() == WritePriority.LOW
+            ? LOW_PRIORITY_FLOW
+            : new FlowId(WritePriority.NORMAL, request.key().getOrderHash()),
+        request.getValueLength(),
+        deadlineStartNanos,
+        admitted -> startWrite(request, receivedNanos, deadlineStartNanos, admitted),
+        callback,
+        message ->
+            writeMetrics
+                .wrapCallback(callback, receivedNanos, outcome -> outcome)
+                .onFailure(ErrorCode.OVERLOADED, message));
+  }
+
+  private void startWrite(
+      WriteRequest request,
+      long receivedNanos,
+      long deadlineStartNanos,
+      ResultCallback<WriteOutcome> callback) {
     long deadlineNanos = deadlineStartNanos + timeoutNanos;
     if (waitingWrites.mustWait(deadlineNanos)) {
       int sizeBytes = request.value() == null ? 0 : request.value().length;
       waitingWrites.addRequest(
           deadlineNanos,
           sizeBytes,
-          () -> write(request, receivedNanos, deadlineStartNanos, callback));
+          () -> startWrite(request, receivedNanos, deadlineStartNanos, callback));
       return;
     }
     ResultCallback<WriteOutcome> metered =
@@ -181,7 +209,16 @@ public final class Coordinator {
       long receivedNanos,
       long deadlineStartNanos,
       ResultCallback<ReadResult> callback) {
-    readWithState(key, allowsStale, receivedNanos, deadlineStartNanos, state -> {}, callback);
+    readFlows.submitRequest(
+        new FlowId(WritePriority.NORMAL, key.getHash()),
+        0,
+        deadlineStartNanos,
+        admitted -> readWithState(key, allowsStale, receivedNanos, deadlineStartNanos, state -> {}, admitted),
+        callback,
+        message ->
+            readMetrics
+                .wrapCallback(callback, receivedNanos, ReadResult::source)
+                .onFailure(ErrorCode.OVERLOADED, message));
   }
 
   /** The last state that {@code stateListener} gets before a result is that of the result. */

@@ -1,5 +1,6 @@
 package dev.weir.core.request.coordinator;
 
+import dev.weir.protocol.WritePriority;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.direct.CompressedValue;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ public record WriteRequest(
     long ttlSeconds,
     boolean hasEarlierCopy,
     @Nullable Key latestKey,
-    @Nullable CompressedValue compressedValue) {
+    @Nullable CompressedValue compressedValue,
+    WritePriority priority) {
   /** The error of a write with a writer whose context has seen a write that no quorum holds. */
   public static final String UNREPLICATED_CONTEXT_MESSAGE =
       "the context has seen a write that is on no quorum of the replicas; read the key again";
@@ -74,7 +76,7 @@ public record WriteRequest(
         ttlSeconds,
         hasEarlierCopy,
         latestKey,
-        /* compressedValue= */ null);
+        /* compressedValue= */ null, WritePriority.NORMAL);
   }
 
   /** A first attempt in epoch 0. */
@@ -117,7 +119,7 @@ public record WriteRequest(
         ttlSeconds,
         /* hasEarlierCopy= */ true,
         latestKey,
-        compressedValue);
+        compressedValue, priority);
   }
 
   public WriteRequest withLatestKey(@Nullable Key newLatestKey) {
@@ -131,7 +133,11 @@ public record WriteRequest(
         ttlSeconds,
         hasEarlierCopy,
         newLatestKey,
-        compressedValue);
+        compressedValue, priority);
+  }
+
+  public WriteRequest withPriority(WritePriority newPriority) {
+    return new WriteRequest(key, value, writer, epoch, sequence, context, ttlSeconds, hasEarlierCopy, latestKey, compressedValue, newPriority);
   }
 
   /** Fails {@code callback} and returns false if every coordinator would refuse this request. */

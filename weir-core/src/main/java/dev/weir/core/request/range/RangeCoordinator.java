@@ -59,6 +59,12 @@ public final class RangeCoordinator {
         context.loop(), () -> admitQuery(query, receivedNanos, callback), callback);
   }
 
+  /** Returns whether {@code query} would wait behind other range reads or scans. */
+  public boolean hasBacklog(PageQuery query) {
+    ClusterView view = dependencies.topology().getView();
+    return nodeQueue.hasWaitingRead() || (view != null && getQueue(view, query).hasWaitingRead());
+  }
+
   /** The caller limits the number of concurrent listings. */
   public CompletableFuture<KeyListing.Result> listKeys(
       ClusterView view, ScanQuery query, long deadlineNanos) {
@@ -78,19 +84,19 @@ public final class RangeCoordinator {
                   dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
               .readPage();
         };
-    ReadQueue queue =
-        query instanceof ScanQuery
-            ? scanQueue
-            : partitionQueues.computeIfAbsent(
-                view.getPartitionIndex(query.getStartSlot()),
-                unused ->
-                    new ReadQueue(
-                        context.loop(),
-                        MAX_RUNNING_COUNT_PER_PARTITION,
-                        RangeException::createOverloaded));
-    return queue.submitRead(
+    return getQueue(view, query).submitRead(
         getMaxWaitNanos(receivedNanos),
         () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
+  }
+
+  private ReadQueue getQueue(ClusterView view, PageQuery query) {
+    return query instanceof ScanQuery
+        ? scanQueue
+        : partitionQueues.computeIfAbsent(
+            view.getPartitionIndex(query.getStartSlot()),
+            unused ->
+                new ReadQueue(
+                    context.loop(), MAX_RUNNING_COUNT_PER_PARTITION, RangeException::createOverloaded));
   }
 
   private ClusterView requireView() {
