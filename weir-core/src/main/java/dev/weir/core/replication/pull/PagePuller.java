@@ -265,12 +265,15 @@ final class PagePuller {
                   forEachPart(imported.remaining(), part -> mergeLoadedEntries(part, missing))
                       .thenApply(
                           merged -> {
-                            session.recordProgress(page.entryCount());
                             // Another pull may have brought the keys since the comparison.
                             needsValues &=
                                 imported.importedCount() + missing.size()
                                     >= page.entryCount() / MAX_ENTRIES_PER_MISSING_KEY;
                             missing.removeIf(entry -> entry.state().isLoaded());
+                            // A listing alone must not hide a disk that stores nothing.
+                            if (missing.isEmpty() || missing.size() < page.entryCount()) {
+ session.recordProgress(page.entryCount() - missing.size());
+}
                             return missing;
                           }));
     }
@@ -315,7 +318,7 @@ final class PagePuller {
   }
 
   private CompletableFuture<Void> fetchEntries(List<KeyEntry> entries) {
-    return fetcher.fetchEntries(target, refusal == null ? entries : List.of());
+    return refusal == null ? fetcher.fetchEntries(target, entries).thenRun(() -> session.recordProgress(entries.size())) : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> deferRefusal(CompletableFuture<Void> storage) {
