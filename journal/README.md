@@ -40,6 +40,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 |---|---|
 | [One event loop](one-event-loop.md), [network batching](network-batching.md) and [cool-down](cool-down.md) | |
 | [Direct requests](direct-requests.md), their [fallback](direct-fallback.md), [frames](write-frames.md) and [compression](value-compression.md) | |
+| [Priorities and fair shares by flow](flow-admission.md) | |
 | [Load never selects a coordinator](client-overload.md) | The changes to coordinators in [client congestion](client-congestion.md) and [client stalls](client-stalls.md) |
 | [A window of flushes](flush-window.md), and reads in the packets of writes | The adaptive [flush interval](flush-policy.md) |
 | [Two keys in one write](latest-key.md), [batch writes and imports](bulk-writes.md), and [the Kafka sink](kafka-sink.md) | |

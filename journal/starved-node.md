@@ -55,20 +55,42 @@ The builds alternated, three runs each. Both have the credit and the starved sta
 
 A node that is stopped so often is also cooled down, so its copies become hints unless the clients know that it is starved.
 
+With the history digest of the [replication stream](replication-stream.md), a node that was stopped 64% of the time got under 15 s after 32 to 52 s, in six runs.
+
+## The half-speed benchmark
+
+The [half-speed benchmark](half-speed-benchmark.md) ran three times with its earlier command, at a commit with this change, the history digest, the client's new flushing and [flows](flow-admission.md).
+No earlier build ran beside it, so **the gain is not this change's alone**. Before, the last node needed 25 s once, and over 60 s in five runs.
+
+| Run | 1 | 2 | 3 |
+|---|---|---|---|
+| CPUs waited for the host, s in total | 23 | 2 | 91 |
+| **Healed, s: half; 90%; all** | 6; 16; **23** | 11; 14; **14** | 5; 12; **12** |
+| The last node has delivered its hints, s | 71 | 54 | 13 |
+| Fault write p99, ms: quiet generator; all | 41.5; 176 | 41.5; 197 | 40.2; 170 |
+| The same while healing | 45.1; 226 | 41.2; 150 | 39.9; 153 |
+| Writes accepted in the healthy phase, % | 99.999 | 99.999 | 99.999 |
+
+The earlier runs on a quiet host had 36 and 46 ms for the quiet generator, and 132 and 216 ms for all. Promise 4 still fails, through the generator that is stopped half of the time. Hints still outlast the data.
+The healthy phase with 87.5% accepted did not recur, and its cause is unknown. The one disk of all 12 nodes was 64 to 95% busy in these runs, so a slower disk could explain it.
+
 ## What stands in the way
 
 **A node with a quarter of a core still does not gain.** Its compilers took 10 of its 27% of a core. The loop and the page threads took 16% for about 6,000 keys a second, which is 27 µs per key and about the cost of a live copy there.
 The guess that pages cost 3 µs per key holds only for large pages in compiled code. A partition gets 60 keys a second here, and 100 on 120 machines, so a sync moves a few hundred keys in about 40 tasks.
 In a profile on a busy host, the store's work was about a quarter of that loop. The rest was spread over the scheduler, futures, timers and frames.
 
-After 20 s its peers also sync from it, which took almost half of its page threads' time. These runs precede the history digest of the [replication stream](replication-stream.md), which shortens such listings.
+After 20 s its peers also sync from it, which took almost half of its page threads' time. The runs at 55 and 72% precede the history digest, which shortens such listings.
 
 Coordinators do not leave out a starved replica. Their writes would need a fourth state beside usable, cooled and unreachable, and the fleet's clients write directly.
+
+A node that sheds needs sources that serve more than it sheds. At three times the fleet's rate on 4 nodes, a rebooted node stayed starved for over 50 s, while its sources were at their least rate.
 
 ## A slow disk
 
 A cooled-down node that is behind now pulls without a rate limit too, if its peers are usable ([TI-16](bugs/TI-16.md)). No quorum waits for it, and the credits bound what its disk holds.
 In the simulator, a disk with syncs of 300 ms stays within 15 s of 1 MB/s of writes. It used to fall behind until its copies were restored elsewhere.
+The reproducer with a fault of 9 minutes was inconclusive on a busy host, so the issue stays listed.
 
 ## Not changed
 

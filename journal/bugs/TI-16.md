@@ -10,9 +10,8 @@ Status: partly fixed
 
 **Fix.** [ME-46](ME-46.md) bounds the backlog: after the absence timeout, the node's copies are restored elsewhere. The backlog of a shorter fault can still miss the 60 s.
 
-**Not tried.** Give `QuorumRole.FILLING` to a cooled node that is far behind while its other replicas are usable, and let it apply to a slow disk. That changes the triple fault, whose latency could not be measured on the overloaded machine.
-The fill could also keep the node's probes slow after the disk has recovered.
+A cooled node that is behind now [pulls without a rate limit](../starved-node.md#a-slow-disk) while its peers are usable.
 
-**Tests.** `slow_disk_backlog_misses_convergence_limit.py` is the expected failure.
+**Tests.** `slow_disk_backlog_misses_convergence_limit.py` is still listed as the expected failure, because it has had no conclusive run since that change. `WorkingNodeTest.slowDiskKeepsUpInBatches` passes.
 
 **Cost.** None.

@@ -28,7 +28,10 @@ final class ClientFlows {
 
     private Request(ClientOperation<?> operation, FlowId... flowIds) {
       // What is sent has half of its timeout left, so that the nodes' work is not wasted.
-      super(operation.weightBytes, operation.startNanos + dispatcher.config.timeoutNanos() / 2, flowIds);
+      super(
+          operation.weightBytes,
+          operation.startNanos + dispatcher.config.timeoutNanos() / 2,
+          flowIds);
       this.operation = operation;
       isLowPriority = flowIds[0].priority() == WritePriority.LOW;
     }

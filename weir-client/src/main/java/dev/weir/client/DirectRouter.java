@@ -266,7 +266,8 @@ final class DirectRouter {
       sortByReadDelay(recipients, nowNanos);
     }
     // A flood makes its own replicas late. Its hints would carry the overload to the fallbacks.
-    boolean isFlood = isWrite && operation.flowRequest != null && operation.flowRequest.isPartOfFlood();
+    boolean isFlood =
+        isWrite && operation.flowRequest != null && operation.flowRequest.isPartOfFlood();
     boolean needsSpareCopy = storingCount < REPLICA_COUNT && !isFlood;
     var attempt =
         new DirectAttempt<>(

@@ -643,7 +643,8 @@ final class OperationDispatcher {
     finishOperation(operation, null).completeExceptionally(reported);
   }
 
-  private <T> CompletableFuture<T> finishOperation(ClientOperation<T> operation, @Nullable T result) {
+  private <T> CompletableFuture<T> finishOperation(
+      ClientOperation<T> operation, @Nullable T result) {
     if (operation.flowRequest != null) {
       operation.flowRequest.finish(result);
     }

@@ -1,9 +1,9 @@
 package dev.weir.client;
 
-import dev.weir.protocol.WritePriority;
 import dev.weir.protocol.Reply;
 import dev.weir.protocol.RespWriter;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.WritePriority;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.FrameRecord;

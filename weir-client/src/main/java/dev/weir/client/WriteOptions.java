@@ -1,9 +1,9 @@
 package dev.weir.client;
 
-import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.weir.protocol.WritePriority;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteOptions {
   /** Replaces nothing and never expires. */
-  public static final WriteOptions NONE = new WriteOptions(null, 0, 0, null, 0, null, null, null, WritePriority.NORMAL);
+  public static final WriteOptions NONE =
+      new WriteOptions(null, 0, 0, null, 0, null, null, null, WritePriority.NORMAL);
 
   final byte @Nullable [] writer;
   final long epoch;
@@ -67,7 +68,15 @@ public final class WriteOptions {
       throw new IllegalArgumentException("sequence must be 0 or more, got " + sequence);
     }
     return new WriteOptions(
-        requireNonNull(writer, "writer").clone(), 0, sequence, null, 0, null, null, null, WritePriority.NORMAL);
+        requireNonNull(writer, "writer").clone(),
+        0,
+        sequence,
+        null,
+        0,
+        null,
+        null,
+        null,
+        WritePriority.NORMAL);
   }
 
   /** As {@link #ofWriter(byte[], long)}, with {@code writer} encoded as UTF-8. */
@@ -90,7 +99,8 @@ public final class WriteOptions {
         ttlSeconds,
         latestKey,
         startNanos,
-        receivedNanos, priority);
+        receivedNanos,
+        priority);
   }
 
   /**
@@ -105,7 +115,15 @@ public final class WriteOptions {
       throw new IllegalArgumentException("epoch must be 0 or more, got " + newEpoch);
     }
     return new WriteOptions(
-        writer, newEpoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos, priority);
+        writer,
+        newEpoch,
+        sequence,
+        context,
+        ttlSeconds,
+        latestKey,
+        startNanos,
+        receivedNanos,
+        priority);
   }
 
   /** Returns a copy whose value expires after {@code ttl}, rounded up to whole seconds. */
@@ -121,7 +139,8 @@ public final class WriteOptions {
         ttl.plusSeconds(1).minusNanos(1).toSeconds(),
         latestKey,
         startNanos,
-        receivedNanos, priority);
+        receivedNanos,
+        priority);
   }
 
   /**
@@ -138,7 +157,8 @@ public final class WriteOptions {
         ttlSeconds,
         newLatestKey.clone(),
         startNanos,
-        receivedNanos, priority);
+        receivedNanos,
+        priority);
   }
 
   /**
@@ -146,7 +166,16 @@ public final class WriteOptions {
    * replicas have no spare capacity, and fails with {@code OVERLOADED} after half of the timeout.
    */
   public WriteOptions withPriority(WritePriority newPriority) {
-    return new WriteOptions(writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, receivedNanos, requireNonNull(newPriority, "priority"));
+    return new WriteOptions(
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        latestKey,
+        startNanos,
+        receivedNanos,
+        requireNonNull(newPriority, "priority"));
   }
 
   /**
@@ -156,7 +185,15 @@ public final class WriteOptions {
    */
   public WriteOptions withStartNanos(long newStartNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, latestKey, newStartNanos, receivedNanos, priority);
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        latestKey,
+        newStartNanos,
+        receivedNanos,
+        priority);
   }
 
   /**
@@ -166,6 +203,14 @@ public final class WriteOptions {
    */
   public WriteOptions withReceivedNanos(long newReceivedNanos) {
     return new WriteOptions(
-        writer, epoch, sequence, context, ttlSeconds, latestKey, startNanos, newReceivedNanos, priority);
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        latestKey,
+        startNanos,
+        newReceivedNanos,
+        priority);
   }
 }

@@ -317,7 +317,8 @@ class ClientDirectTest extends ClientTestBase {
             .eventLoops
             .submit(
                 () -> {
-                  IntStream.range(0, writeCount).forEach(index -> client.put(cluster.createKey(0, index), value, WRITER));
+                  IntStream.range(0, writeCount)
+                      .forEach(index -> client.put(cluster.createKey(0, index), value, WRITER));
                   return client.put(otherKey, VALUE, WriteOptions.NONE);
                 })
             .get();

@@ -1,20 +1,20 @@
 package dev.weir.client;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
-import dev.weir.protocol.WritePriority;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.WritePriority;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClientOverloadTest extends ClientTestBase {
@@ -53,7 +53,8 @@ class ClientOverloadTest extends ClientTestBase {
     connectClient(builder -> builder.eventLoopThreadCount(1).timeout(Duration.ofSeconds(4)));
     cluster.nodes.forEach(node -> node.dropFilter = arguments -> Arrays.equals(arguments[1], key));
 
-    var flood = Stream.generate(() -> client.put(key, VALUE, WriteOptions.NONE)).limit(1_000).toList();
+    var flood =
+        Stream.generate(() -> client.put(key, VALUE, WriteOptions.NONE)).limit(1_000).toList();
 
     assertAcknowledged(putMany(100, WriteOptions.NONE));
     assertThat(assertFailure(flood.get(999), RefusedException.class, ErrorCode.OVERLOADED))

@@ -1,6 +1,7 @@
 package dev.weir.protocol;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+
 /** Maps keys to slots as Redis Cluster does, so that stock cluster clients route to a replica. */
 public final class Slots {
   public static final int SLOT_COUNT = 16_384;
@@ -38,7 +39,8 @@ public final class Slots {
   public static long hashTag(byte[] key) {
     int tagEnd = findTagEnd(key);
     int start = tagEnd < 0 ? 0 : findTagStart(key);
-    return Hashing.xxh3_64().hashBytesToLong(key, start, (tagEnd < 0 ? key.length : tagEnd) - start);
+    return Hashing.xxh3_64()
+        .hashBytesToLong(key, start, (tagEnd < 0 ? key.length : tagEnd) - start);
   }
 
   /** Returns the index of the first byte of the hash tag, for a {@code key} that has one. */

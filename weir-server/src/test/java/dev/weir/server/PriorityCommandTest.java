@@ -29,7 +29,8 @@ class PriorityCommandTest extends SharedCluster {
     assertThat((String) client.call("KV.PUT high v PRIORITY HIGH".split(" ")))
         .startsWith("-ERR PRIORITY must be NORMAL or LOW");
     assertThat(http.send("PUT /v1/kv/high?priority=high", "v").getOutcome()).isEqualTo("400 ERR");
-    assertThat(http.send("POST /v1/kv?priority=high", "{\"key\":\"high\",\"value\":1}\n").getOutcome())
+    assertThat(
+            http.send("POST /v1/kv?priority=high", "{\"key\":\"high\",\"value\":1}\n").getOutcome())
         .isEqualTo("400 ERR");
     assertThat(client.call("GET", "high")).isNull();
   }

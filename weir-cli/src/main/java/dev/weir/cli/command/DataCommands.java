@@ -1,6 +1,5 @@
 package dev.weir.cli.command;
 
-import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -18,6 +17,7 @@ import dev.weir.client.WriteOptions;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.ReadSource;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.WritePriority;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;

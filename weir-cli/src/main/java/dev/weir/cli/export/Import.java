@@ -1,9 +1,9 @@
 package dev.weir.cli.export;
 
-import dev.weir.protocol.WritePriority;
 import dev.weir.cli.api.CommandException;
 import dev.weir.client.RetryingWriter;
 import dev.weir.client.WriteOptions;
+import dev.weir.protocol.WritePriority;
 import dev.weir.server.data.LineBuffer;
 import dev.weir.server.data.RequestException;
 import java.io.IOException;
@@ -129,7 +129,8 @@ public final class Import {
     var writes = new ArrayList<CompletableFuture<RetryingWriter.Result>>(entry.values().size());
     long nowMs = System.currentTimeMillis();
     for (ImportLine.Value value : entry.values()) {
-      var options = WriteOptions.ofWriter(value.writer(), value.sequence()).withPriority(WritePriority.LOW);
+      var options =
+          WriteOptions.ofWriter(value.writer(), value.sequence()).withPriority(WritePriority.LOW);
       long expiresAtMs =
           ttl == null
               ? value.expiresAtMs()

@@ -107,7 +107,11 @@ final class ClientUpstream implements Upstream {
         writer == null
             ? WriteOptions.NONE
             : WriteOptions.ofWriter(writer, request.sequence()).withEpoch(request.epoch());
-    options = options.withStartNanos(startNanos).withReceivedNanos(receivedNanos).withPriority(request.priority());
+    options =
+        options
+            .withStartNanos(startNanos)
+            .withReceivedNanos(receivedNanos)
+            .withPriority(request.priority());
     if (context != null) {
       options = options.withContext(new String(context, ISO_8859_1));
     }

@@ -104,7 +104,9 @@ public final class FlowAdmission {
     }
   }
 
-  /** As {@link #finishRequest}, after a success. The flow's next requests weigh {@code resultBytes}. */
+  /**
+   * As {@link #finishRequest}, after a success. The flow's next requests weigh {@code resultBytes}.
+   */
   public void completeRequest(FlowRequest request, long resultBytes, long nowNanos) {
     if (request.state == FlowRequest.State.RUNNING) {
       long latencyNanos = Math.max(1, nowNanos - request.startNanos);

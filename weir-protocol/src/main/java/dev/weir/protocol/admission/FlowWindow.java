@@ -81,7 +81,8 @@ final class FlowWindow {
   private void adaptLimit(long latencyNanos) {
     baseNanos = Math.min(baseNanos, Math.min(latencyNanos, minRequestNanos));
     double allowedNanos = (double) (baseNanos + Math.max(policy.targetDelayNanos(), baseNanos / 2));
-    double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, allowedNanos / (double) latencyNanos));
+    double factor =
+        Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, allowedNanos / (double) latencyNanos));
     long usedBytes = Math.min(limitBytes, peakBytes);
     limitBytes =
         Math.max(

@@ -154,7 +154,8 @@ class FlowAdmissionTest {
     List<FlowRequest> running = new ArrayList<>();
     for (int index = 0; index < 300; index++) {
       int requestIndex = index;
-      FlowId[] flowIds = index % 3 == 0 ? new FlowId[] {LOW, other} : new FlowId[] {index % 3 == 1 ? LOW : other};
+      FlowId[] flowIds =
+          index % 3 == 0 ? new FlowId[] {LOW, other} : new FlowId[] {index % 3 == 1 ? LOW : other};
       admission.submitRequest(
           new FlowRequest(1_000, MAX_WAIT_NANOS, flowIds) {
             @Override

@@ -1,8 +1,8 @@
 package dev.weir.server.data;
 
-import dev.weir.protocol.WritePriority;
 import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.WritePriority;
 import org.jspecify.annotations.Nullable;
 
 /** The unparsed options of a put or delete, over RESP or HTTP. Null means absent. */

@@ -1,6 +1,5 @@
 package dev.weir.server.http;
 
-import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,6 +8,7 @@ import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.WritePriority;
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.DataService;
 import dev.weir.server.data.JsonLineParser;
@@ -96,7 +96,11 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
       try {
         call.caller().checkWrite(line.request);
         service.admitRequest(call.receivedNanos());
-        service.write(line.request.withPriority(priority), call.receivedNanos(), call.deadlineStartNanos(), line);
+        service.write(
+            line.request.withPriority(priority),
+            call.receivedNanos(),
+            call.deadlineStartNanos(),
+            line);
       } catch (RequestException e) {
         line.onFailure(e.getCode(), e.getMessage());
       }
@@ -119,7 +123,8 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
       throw new RequestException("a line needs a key, and either a value or \"delete\": true");
     }
     Key key = Arguments.parseKey(Objects.requireNonNull(fields[0]));
-    return new WriteArguments(fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], null)
+    return new WriteArguments(
+            fields[3], fields[4], fields[5], fields[6], fields[7], fields[8], null)
         .toRequest(key, fields[1]);
   }
 }

@@ -125,7 +125,9 @@ public final class DataRoutes {
       DataService service, HttpCall call, byte @Nullable [] value) {
     Key key =
         admitCall(
-            service, call, Set.of("key", "writer", "seq", "context", "ttl", "epoch", "latest", "priority"));
+            service,
+            call,
+            Set.of("key", "writer", "seq", "context", "ttl", "epoch", "latest", "priority"));
     Map<String, byte[]> parameters = call.parameters();
     var options =
         new WriteArguments(
@@ -135,7 +137,7 @@ public final class DataRoutes {
             parameters.get("ttl"),
             parameters.get("epoch"),
             parameters.get("latest"),
- parameters.get("priority"));
+            parameters.get("priority"));
     WriteRequest request = options.toRequest(key, value);
     call.caller().checkWrite(request);
     var reply = new CompletableFuture<HttpReply>();

@@ -234,7 +234,8 @@ final class DataCommands {
   private static WriteRequest parseWrite(byte[][] arguments, byte @Nullable [] value) {
     byte[][] values = CommandOptions.parseOptions(WRITE_OPTIONS, arguments, value == null ? 2 : 3);
     WriteRequest request =
-        new WriteArguments(values[0], values[1], values[2], values[3], values[4], values[6], values[7])
+        new WriteArguments(
+                values[0], values[1], values[2], values[3], values[4], values[6], values[7])
             .toRequest(new Key(arguments[1]), value);
     boolean isRetry = values[5] != null && Arguments.parseInteger("ATTEMPT", values[5], 1) > 1;
     if (isRetry && request.writer() == null) {

@@ -1,6 +1,5 @@
 package dev.weir.server.resp;
 
-import dev.weir.protocol.WritePriority;
 import dev.weir.core.request.coordinator.DirectWriteBatch;
 import dev.weir.core.request.coordinator.ReadResult;
 import dev.weir.core.request.coordinator.ResultCallback;
@@ -8,6 +7,7 @@ import dev.weir.core.request.coordinator.WriteRequest;
 import dev.weir.core.version.Key;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.RespWriter;
+import dev.weir.protocol.WritePriority;
 import dev.weir.protocol.direct.ClockSample;
 import dev.weir.protocol.direct.DirectReply;
 import dev.weir.protocol.direct.DirectRole;

@@ -128,7 +128,10 @@ final class KeySequencer {
   /** While the node has a backlog of reads, an ordered connection's further reads wait here. */
   private static final int BACKLOG_READ_WINDOW = 16;
 
-  /** The node runs few range reads at once, and would refuse the rest of a long pipeline. While it has a backlog, each connection runs one. */
+  /**
+   * The node runs few range reads at once, and would refuse the rest of a long pipeline. While it
+   * has a backlog, each connection runs one.
+   */
   private static final int MAX_ORDERED_RANGE_COUNT = 16;
 
   /** Without this, each result would start the next read, outside the scheduler's time limits. */
@@ -394,7 +397,8 @@ final class KeySequencer {
     return !window.readyReads.isEmpty()
         && (window == keyWindow
             || !doReadsHoldLocks
-            || window.runningCount < (window.readyReads.element().hasBacklog() ? 1 : MAX_ORDERED_RANGE_COUNT))
+            || window.runningCount
+                < (window.readyReads.element().hasBacklog() ? 1 : MAX_ORDERED_RANGE_COUNT))
         && hasCapacityForRead(window.runningCount)
         && window.readyReads.element().canStart();
   }

@@ -272,8 +272,8 @@ final class PagePuller {
                             missing.removeIf(entry -> entry.state().isLoaded());
                             // A listing alone must not hide a disk that stores nothing.
                             if (missing.isEmpty() || missing.size() < page.entryCount()) {
- session.recordProgress(page.entryCount() - missing.size());
-}
+                              session.recordProgress(page.entryCount() - missing.size());
+                            }
                             return missing;
                           }));
     }
@@ -318,7 +318,11 @@ final class PagePuller {
   }
 
   private CompletableFuture<Void> fetchEntries(List<KeyEntry> entries) {
-    return refusal == null ? fetcher.fetchEntries(target, entries).thenRun(() -> session.recordProgress(entries.size())) : CompletableFuture.completedFuture(null);
+    return refusal == null
+        ? fetcher
+            .fetchEntries(target, entries)
+            .thenRun(() -> session.recordProgress(entries.size()))
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Void> deferRefusal(CompletableFuture<Void> storage) {

@@ -1,7 +1,5 @@
 package dev.weir.core.request.coordinator;
 
-import dev.weir.protocol.admission.FlowId;
-import dev.weir.protocol.WritePriority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -18,6 +16,8 @@ import dev.weir.core.version.KeyState;
 import dev.weir.protocol.ErrorCode;
 import dev.weir.protocol.Limits;
 import dev.weir.protocol.WriteOutcome;
+import dev.weir.protocol.WritePriority;
+import dev.weir.protocol.admission.FlowId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -112,8 +112,11 @@ public final class Coordinator {
     startNanos = context.loop().getNanos();
     timeoutNanos = MILLISECONDS.toNanos(context.settings().get(TIMEOUT_MS));
     long maxWaitingBytes = context.settings().get(MAX_WRITE_BYTES);
-    writeFlows = new CoordinatorFlows<>(context.loop(), timeoutNanos, maxWaitingBytes, outcome -> 0);
-    readFlows = new CoordinatorFlows<>(context.loop(), timeoutNanos, maxWaitingBytes, ReadResult::estimateHeapBytes);
+    writeFlows =
+        new CoordinatorFlows<>(context.loop(), timeoutNanos, maxWaitingBytes, outcome -> 0);
+    readFlows =
+        new CoordinatorFlows<>(
+            context.loop(), timeoutNanos, maxWaitingBytes, ReadResult::estimateHeapBytes);
     sendsSpareCopy = context.settings().get(SPARE_COPY);
   }
 
@@ -213,7 +216,9 @@ public final class Coordinator {
         new FlowId(WritePriority.NORMAL, key.getHash()),
         0,
         deadlineStartNanos,
-        admitted -> readWithState(key, allowsStale, receivedNanos, deadlineStartNanos, state -> {}, admitted),
+        admitted ->
+            readWithState(
+                key, allowsStale, receivedNanos, deadlineStartNanos, state -> {}, admitted),
         callback,
         message ->
             readMetrics

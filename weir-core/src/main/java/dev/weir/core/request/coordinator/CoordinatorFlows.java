@@ -32,7 +32,8 @@ final class CoordinatorFlows<T> {
   }
 
   /**
-   * Runs {@code starter} once {@code flow} has room, with the callback for its result. A request waits for at most half of its timeout.
+   * Runs {@code starter} once {@code flow} has room, with the callback for its result. A request
+   * waits for at most half of its timeout.
    *
    * @param refuser gets the message of a refusal, in place of {@code callback}
    */
@@ -84,7 +85,8 @@ final class CoordinatorFlows<T> {
     @Override
     protected void start(long nowNanos) {
       if (wasQueued()
-          && loop.getWallClockMillis() - submitWallMs > TimeUnit.NANOSECONDS.toMillis(timeoutNanos)) {
+          && loop.getWallClockMillis() - submitWallMs
+              > TimeUnit.NANOSECONDS.toMillis(timeoutNanos)) {
         admission.finishRequest(this, nowNanos);
         refuser.accept("the process was paused while the request waited");
       } else {

@@ -1,7 +1,7 @@
 package dev.weir.core.request.coordinator;
 
-import dev.weir.protocol.WritePriority;
 import dev.weir.core.version.Key;
+import dev.weir.protocol.WritePriority;
 import dev.weir.protocol.direct.CompressedValue;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,8 @@ public record WriteRequest(
         ttlSeconds,
         hasEarlierCopy,
         latestKey,
-        /* compressedValue= */ null, WritePriority.NORMAL);
+        /* compressedValue= */ null,
+        WritePriority.NORMAL);
   }
 
   /** A first attempt in epoch 0. */
@@ -119,7 +120,8 @@ public record WriteRequest(
         ttlSeconds,
         /* hasEarlierCopy= */ true,
         latestKey,
-        compressedValue, priority);
+        compressedValue,
+        priority);
   }
 
   public WriteRequest withLatestKey(@Nullable Key newLatestKey) {
@@ -133,11 +135,23 @@ public record WriteRequest(
         ttlSeconds,
         hasEarlierCopy,
         newLatestKey,
-        compressedValue, priority);
+        compressedValue,
+        priority);
   }
 
   public WriteRequest withPriority(WritePriority newPriority) {
-    return new WriteRequest(key, value, writer, epoch, sequence, context, ttlSeconds, hasEarlierCopy, latestKey, compressedValue, newPriority);
+    return new WriteRequest(
+        key,
+        value,
+        writer,
+        epoch,
+        sequence,
+        context,
+        ttlSeconds,
+        hasEarlierCopy,
+        latestKey,
+        compressedValue,
+        newPriority);
   }
 
   /** Fails {@code callback} and returns false if every coordinator would refuse this request. */

@@ -84,9 +84,10 @@ public final class RangeCoordinator {
                   dependencies, coordinator, view, query, receivedNanos, timeoutNanos)
               .readPage();
         };
-    return getQueue(view, query).submitRead(
-        getMaxWaitNanos(receivedNanos),
-        () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
+    return getQueue(view, query)
+        .submitRead(
+            getMaxWaitNanos(receivedNanos),
+            () -> nodeQueue.submitRead(getMaxWaitNanos(receivedNanos), read));
   }
 
   private ReadQueue getQueue(ClusterView view, PageQuery query) {
@@ -96,7 +97,9 @@ public final class RangeCoordinator {
             view.getPartitionIndex(query.getStartSlot()),
             unused ->
                 new ReadQueue(
-                    context.loop(), MAX_RUNNING_COUNT_PER_PARTITION, RangeException::createOverloaded));
+                    context.loop(),
+                    MAX_RUNNING_COUNT_PER_PARTITION,
+                    RangeException::createOverloaded));
   }
 
   private ClusterView requireView() {
