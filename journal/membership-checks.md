@@ -29,3 +29,21 @@ So the sender waits up to 5 s and passes on who answered. A node is silent only 
 ## Hot keys
 
 One sample stands for up to 0.4% of a window's requests, so uniform reads showed keys at 58 to 75 reads a second. A key now needs 1% of the node's reads or writes. A minimum number of samples would not do, because early samples weigh 1 and late ones hundreds.
+
+## Tripling a cluster on too few cores
+
+Adding 6 nodes to 3 failed 108 of 24,002 writes in 0.4.1, when all 9 shared 4 cores and had the small footprint. This is **not fixed**. On 4 reserved cores, three runs of the change failed 1 of 24,003, 1 of 16,014 and 0 of 16,006 writes, with a p99 of 320 to 700 ms.
+Both failures were hedged writes with a context, whose outcome is unknown once one attempt has replaced the other.
+
+The four cores were saturated. The six new event loops took 1.4 to 1.7 cores and their compilers 0.4 to 0.7, because the small footprint skips the warm-up. The three old loops rose from 0.65 to between 0.7 and 1.0 cores.
+A profile of a new loop was flat: its largest single cost was Jackson, with 15%.
+
+The guess was that 48 concurrent transfers overload 3 sources, since the planner limits only the targets. Lower limits did not confirm it. These runs had 16,000 writes each, side by side on cores that other work also used:
+
+| `transfer.concurrency_per_node` | Failed writes | p99, ms |
+|---|---|---|
+| 8, the default | 0, 28, 0 | 623, 1,012, 918 |
+| 4 | 2, 4, 0 | 1,155, 995, 823 |
+| 2 | 1, 1, 2 | 860, 762, 983 |
+
+The planner is unchanged. The next measurement is the same change with 2 cores for each node and the warm-up, as the manual requires.
