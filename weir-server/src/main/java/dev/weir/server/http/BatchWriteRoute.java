@@ -89,6 +89,7 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
     WriteRequest first = lines.isEmpty() ? null : lines.get(0).request;
     trace.setKeys(first == null ? new byte[0] : first.key().getBytes(), lines.size());
     WritePriority priority = parsePriority(call);
+    trace.setPriority(priority);
     for (LineWrite line : lines) {
       if (line.request == null) {
         continue;

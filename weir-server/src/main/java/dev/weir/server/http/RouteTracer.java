@@ -1,6 +1,7 @@
 package dev.weir.server.http;
 
 import dev.weir.core.runtime.EventLoop;
+import dev.weir.server.data.WriteArguments;
 import dev.weir.server.load.ClientId;
 import dev.weir.server.load.RequestKind;
 import dev.weir.server.load.RequestLog;
@@ -23,6 +24,7 @@ public record RouteTracer(EventLoop loop, RequestLog log) {
         trace.setKeys(keys.get(0), keys.size());
       }
       CompletableFuture<HttpReply> reply = route.handle(call);
+      trace.setPriority(WriteArguments.parsePriority(parameters.get("priority")));
       reply.thenAcceptAsync(result -> trace.finishRequest(result.resultBytes()), loop);
       return reply;
     };

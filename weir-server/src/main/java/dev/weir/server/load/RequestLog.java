@@ -121,14 +121,14 @@ public final class RequestLog {
     switch (trace.kind) {
       case WRITE -> {
         counts.writeCount += trace.countedKeyCount;
-        current.writeCount += trace.countedKeyCount;
+        current.writeCount += trace.waitsOnPurpose ? 0 : trace.countedKeyCount;
       }
       case READ -> counts.readCount += trace.countedKeyCount;
       case PAGE, FEED_PAGE -> counts.pageCount++;
     }
     long nowNanos = loop.getNanos();
     if (nowNanos - trace.receivedNanos >= MILLISECONDS.toNanos(thresholdMs)
-        && trace.kind != RequestKind.FEED_PAGE) {
+        && !trace.waitsOnPurpose) {
       counts.slowCount++;
       recordSlowRequest(trace, startedNanos, nowNanos);
     }

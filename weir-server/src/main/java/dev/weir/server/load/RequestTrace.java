@@ -1,5 +1,7 @@
 package dev.weir.server.load;
 
+import dev.weir.protocol.WritePriority;
+
 /** One data request, from its dispatch until its result. Thread ownership: the event loop only. */
 public final class RequestTrace {
   final ClientId client;
@@ -11,6 +13,9 @@ public final class RequestTrace {
   int keyCount = 1;
   int countedKeyCount = 1;
   boolean isLocal;
+
+  /** It is never slow, and is no part of the write p99. */
+  boolean waitsOnPurpose;
 
   private final RequestLog log;
 
@@ -24,6 +29,7 @@ public final class RequestTrace {
     this.log = log;
     this.client = client;
     this.kind = kind;
+    waitsOnPurpose = kind == RequestKind.FEED_PAGE;
     this.command = command;
     this.receivedNanos = receivedNanos;
     this.dispatchedNanos = dispatchedNanos;
@@ -42,6 +48,10 @@ public final class RequestTrace {
   public void setLocal(int primaryKeyCount) {
     isLocal = true;
     countedKeyCount = primaryKeyCount;
+  }
+
+  public void setPriority(WritePriority priority) {
+    waitsOnPurpose = priority == WritePriority.LOW;
   }
 
   /** For a request that waited for no other one. */

@@ -94,6 +94,7 @@ final class DataCommands {
     }
     WriteRequest request = parseWrite(arguments, value);
     session.caller.checkWrite(request);
+    Objects.requireNonNull(call.trace).setPriority(request.priority());
     var write = new Write(session, call, request);
     if (write.latestKeyLock != null) {
       session.sequencer.submitLock(write.latestKeyLock);

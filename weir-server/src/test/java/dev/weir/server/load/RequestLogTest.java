@@ -9,6 +9,7 @@ import dev.weir.core.admin.HealthCode;
 import dev.weir.core.admin.RequestLoad;
 import dev.weir.core.codec.Wire;
 import dev.weir.core.runtime.Settings;
+import dev.weir.protocol.WritePriority;
 import dev.weir.server.auth.AuditLog;
 import dev.weir.server.auth.Caller;
 import dev.weir.server.auth.Principal;
@@ -126,6 +127,16 @@ class RequestLogTest {
             SlowRequest::diskMs,
             SlowRequest::replicasMs)
         .containsExactly(70.0, 10.0, 20.0, 0.0, 40.0);
+  }
+
+  @Test
+  void writeOfLowPriorityCountsButIsNeverSlow() {
+    RequestTrace trace = startRequest(INGEST, RequestKind.WRITE, 7, 900);
+    trace.setPriority(WritePriority.LOW);
+    trace.finishRequest(0);
+
+    assertThat(log.getSlowLog().listRequests()).isEmpty();
+    assertThat(log.getUserCounts().get("ingest").writeCount()).isEqualTo(7);
   }
 
   @Test
