@@ -51,6 +51,8 @@ METRICS_TIMEOUT_SECONDS = 0.8
 REPAIR_INTERVAL_SECONDS = 2
 VALUE_READS_PER_WRITE = 2
 MAX_WARNING_COUNT = 300
+# The check of a starved node's copies would otherwise outlast the generator.
+CHECK_OVERRUN_SECONDS = 15
 
 
 def sleep_until(epoch_seconds):
@@ -305,9 +307,10 @@ class Machine(ExitStack):
                 command += ["--convergence-phase", "check", "--convergence-share", VALUE_SAMPLE_SHARE]
                 command += ["--convergence-timeout", max(10, run.phases[-1].seconds - 2)]
                 command += ["--convergence-rate", VALUE_READS_PER_WRITE * plan.write_rate]
-            # Without this option, releases before 0.5.0 may be ended during their read-back.
+            # Without these options, releases before 0.5.0 may be ended during their checks.
             if b"--read-back-seconds" in help_text:
                 command += ["--read-back-seconds", plan.read_back_seconds]
+                command += ["--convergence-deadline", run.phases[-1].seconds + CHECK_OVERRUN_SECONDS]
             sleep_until(run.start_time - GENERATOR_START_SECONDS)
             log_progress(f"run {run.name}")
             command += self.start_proxy(run) if run.client == PROXY_CLIENT else CLIENTS[run.client].arguments

@@ -170,6 +170,11 @@ public final class BenchConfig {
       description = "Promise 1: read back only the sample of vehicles that takes this long.")
   public @Nullable Double readBackSeconds;
 
+  @Option(
+      names = "--convergence-deadline",
+      description = "Promise 3: abandon the check after this many seconds, so that it cannot pass.")
+  public @Nullable Double convergenceDeadlineSeconds;
+
   public int getWorkerCount() {
     if (threadCount > 0) {
       return threadCount;
@@ -252,6 +257,10 @@ public final class BenchConfig {
     requireRange("--convergence-rate", convergenceRate, 1, 100_000_000);
     requireRange("--convergence-share", convergenceShare, 0.01, 1);
     requireRange("--verify-timeout", verifyTimeoutSeconds, 0.1, 86_400);
+    if (convergenceDeadlineSeconds != null) {
+      requireRange(
+          "--convergence-deadline", convergenceDeadlineSeconds, convergenceTimeoutSeconds, 86_400);
+    }
     if (readBackSeconds != null) {
       requireRange("--read-back-seconds", readBackSeconds, 0.001, 86_400);
     }

@@ -97,7 +97,8 @@ public final class GuaranteeChecks {
     String detail =
         String.format(
             Locale.ROOT,
-            "all %d copies confirmed after %.1f s (limit %.0f s); %s; %d values verified",
+            "%s %d copies confirmed after %.1f s (limit %.0f s); %s; %d values verified",
+            sweep.complete() ? "all" : "only",
             sweep.confirmedCount(),
             sweep.elapsedSeconds(),
             limit,

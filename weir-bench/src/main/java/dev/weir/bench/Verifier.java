@@ -100,6 +100,8 @@ final class Verifier implements AutoCloseable {
               return new ConvergenceCheck(
                   worker.createCheckContext(),
                   config.convergenceTimeoutSeconds,
+                  Objects.requireNonNullElse(
+                      config.convergenceDeadlineSeconds, Double.POSITIVE_INFINITY),
                   startNanos,
                   readRate * config.getWorkerShare(),
                   config.convergenceShare,

@@ -156,6 +156,22 @@ class BenchRunTest {
   }
 
   @Test
+  void slowConvergenceCheckEndsAtItsDeadlineWithoutPassing() {
+    config.sharedShare = 0.2;
+    config.convergenceRate = 1;
+    config.convergenceTimeoutSeconds = 1;
+    config.convergenceDeadlineSeconds = 1.0;
+    try (BenchRun run = startRun()) {
+      waitForWrites(1000);
+
+      Verdict verdict = run.checkConvergence().join();
+
+      assertThat(verdict.status()).isEqualTo(Verdict.Status.INCONCLUSIVE);
+      assertThat(verdict.detail()).startsWith("only ");
+    }
+  }
+
+  @Test
   void overwritesUnderLoadDoNotHideDivergedReplica() {
     config.workload = BenchConfig.Workload.LATEST;
     config.sharedShare = 0;

@@ -25,19 +25,22 @@ public final class ConvergenceCheck implements WorkerCheck {
 
   private final long startNanos;
   private final double timeoutSeconds;
+  private final double deadlineSeconds;
   private final ReplicaTracker replicas;
   private final SequenceSweep sequences;
   private final Sweep sharedKeys;
   private final Sweep values;
   private OptionalDouble firstStageSeconds = OptionalDouble.empty();
+  private boolean isAbandoned;
 
   /**
    * The second stage reads {@code readRate} values per second, of {@code vehicleShare} of the
-   * vehicles.
+   * vehicles. The check ends incomplete after {@code deadlineSeconds}.
    */
   public ConvergenceCheck(
       CheckContext context,
       double timeoutSeconds,
+      double deadlineSeconds,
       long startNanos,
       double readRate,
       double vehicleShare,
@@ -45,6 +48,7 @@ public final class ConvergenceCheck implements WorkerCheck {
     this.startNanos = startNanos;
     this.replicas = replicas;
     this.timeoutSeconds = timeoutSeconds;
+    this.deadlineSeconds = deadlineSeconds;
     WriteLog log = context.history().log;
     long endIndex = log.getSize();
     int sampledStratumCount = AcknowledgedWriteCursor.getStratumCount(vehicleShare);
@@ -73,7 +77,8 @@ public final class ConvergenceCheck implements WorkerCheck {
   @Override
   public boolean poll(long nowNanos) {
     replicas.poll(nowNanos);
-    if (replicas.getLastMismatchSeconds() > timeoutSeconds) {
+    isAbandoned = (nowNanos - startNanos) / 1e9 > deadlineSeconds;
+    if (isAbandoned || replicas.getLastMismatchSeconds() > timeoutSeconds) {
       return true;
     }
     // These continue in the second stage, for the replicas that a ring change adds.
@@ -108,7 +113,7 @@ public final class ConvergenceCheck implements WorkerCheck {
         copies.confirmedCount(),
         total.valueCount(),
         total.unconfirmedCount(),
-        total.complete(),
+        total.complete() && !isAbandoned,
         Math.max(
             firstStageSeconds.orElse(copies.elapsedSeconds()), replicas.getLastMismatchSeconds()),
         replicas.getLastMismatchSeconds(),
