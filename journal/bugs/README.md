@@ -151,7 +151,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-90](VE-90.md) | A write fails if a holder's horizon floor rises during its restart check | fixed |
 | [VE-91](VE-91.md) | A write that got `SUPERSEDED` for all its attempts leaves its marker | redefined by the contract |
 | [VE-92](VE-92.md) | A new member fails writes while it reaches none of its clock sources | fixed |
-| [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | fixed |
+| [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | open |
 | [VE-94](VE-94.md) | Quorum reads fail for 5 s when two nodes rejoin after a reboot under slow wall clocks | open |
 | [VE-97](VE-97.md) | A sequence check runs with the stamp of a stopped clock | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |

@@ -1,6 +1,6 @@
 # VE-93: A saved context of 0.2.0 can let a replaced restart return
 
-Status: fixed
+Status: open
 
 **Found by** the developer of [the join](../merge-rule.md#what-stays-for-old-data) (a model), in seed 736 of `FloorModelTest`. The model was then narrowed, and an independent review restored the history.
 
@@ -8,10 +8,8 @@ Status: fixed
 
 **Cause.** The floor drops the superseded entries below each entry that it drops. Release 0.4.1 accepted no restart before the watermark, so none could be among them.
 
-**Fix.** A dropped entry takes only the lower entries that it can have superseded: those whose stamp or removal time is within its bound.
-The first version compared with the highest bound of all dropped entries. Seed 7030 then showed a permanent entry of a lower sequence taking the restart with it.
+**Tried, and reverted.** In commit 31395981, a dropped entry took only the lower entries whose stamp or removal time was within its bound. 25,000 seeds passed.
+But an entry of 0.4.1 has no removal time of its own. If its write had a stalled horizon and a stamp beyond the dropped entry's bound, it stayed, and removed that acknowledged write from the replicas with the floor as in [VE-3](VE-3.md).
+Such an entry equals that of a replaced restart, because an entry does not record its write's horizon. A returned value is the lesser harm.
 
-**Cost.** An entry of 0.4.1 has no removal time of its own. If its write had a stalled horizon and a stamp beyond the dropped entry's bound, it now stays, and can remove that write from the replicas with the floor as in [VE-3](VE-3.md).
-That needs a replica which lacked the floor throughout the upgrade. It follows from the code, and was not run.
-
-**Test.** `FloorModelTest` no longer delays restarts under such contexts. Seed 736 failed without the fix, and 25,000 seeds pass with it. It has not run on real processes.
+**Tests.** `FloorModelTest.legacyContextRevivesNoRestartThatPrecededTheWatermark` is expected to fail. `KeyStateTest.entryThatRelease041SupersededBeforeALegacyFloorRemovesNoRestartWithAStalledHorizon` fails with the reverted fix. Neither case has run on real processes.

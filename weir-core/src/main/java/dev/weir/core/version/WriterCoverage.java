@@ -160,24 +160,12 @@ public final class WriterCoverage implements Coverage {
 
   /**
    * An entry takes with it the lower entries without a version. Each may come from a write that it
-   * superseded here, and that the replicas with the floor have acknowledged. The entry of a restart
-   * that followed its period stays.
+   * superseded here, and that the replicas with the floor have acknowledged.
    */
   @Override
   public @Nullable Coverage applyFloors(PrunedVersionBounds floors, Predicate<Dot> isHeld) {
     long floorMs = floors.getLimitMs(actor());
-    Predicate<WriterEntry> isDropped = entry -> entry.timestampMs() < floorMs;
-    return removeEntries(
-        isDropped,
-        dot -> isHeld.test(dot) || !maySupersede(isDropped, entries.get(findIndex(dot))));
-  }
-
-  /** Returns whether {@code lower} may lack its version only because of a selected entry. */
-  private boolean maySupersede(Predicate<WriterEntry> isSelected, WriterEntry lower) {
-    long timeMs = Math.min(lower.timestampMs(), lower.removedUntilMs());
-    return entries.stream()
-        .filter(isSelected)
-        .anyMatch(it -> it.dot().comparePosition(lower.dot()) > 0 && it.coverBoundMs() >= timeMs);
+    return removeEntries(entry -> entry.timestampMs() < floorMs, isHeld);
   }
 
   /**

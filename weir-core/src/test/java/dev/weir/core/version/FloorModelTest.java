@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs one key with tiny limits on an up-to-date replica. Old disks, fallbacks and lagging replicas
@@ -77,6 +79,18 @@ class FloorModelTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "VE-93: a writer floor drops the entry of a restart that preceded the watermark",
+      withExceptions = AssertionError.class)
+  void legacyContextRevivesNoRestartThatPrecededTheWatermark() {
+    var model = new Model(/* seed= */ 736, /* hasRetries= */ false, /* hasLegacyContexts= */ true);
+    model.delaysRestarts = false;
+
+    model.runSteps();
+    model.checkMergeLaws();
+  }
+
   private static final class Model {
     final Set<Event> events = new HashSet<>();
     private final int seed;
@@ -95,11 +109,13 @@ class FloorModelTest {
     private KeyState replica = KeyState.EMPTY;
     private long nowMs = 1;
     private long watermarkMs;
+    private boolean delaysRestarts;
 
     Model(int seed, boolean hasRetries, boolean hasLegacyContexts) {
       this.seed = seed;
       this.hasRetries = hasRetries;
       this.hasLegacyContexts = hasLegacyContexts;
+      delaysRestarts = hasLegacyContexts;
       random = new Random(seed);
       generator = new DotGenerator(random);
     }
@@ -221,6 +237,12 @@ class FloorModelTest {
       KeyState write = createWrite(request);
       if (write.versions().isEmpty()) {
         return ApplyResult.Status.SUPERSEDED; // By its own context.
+      }
+      // Release 0.2.0, whose contexts these are, accepted a restart only below the watermark.
+      if (delaysRestarts
+          && !replica.hasVersion(request.dot())
+          && replica.vector().findCoveringDot(request.dot(), watermarkMs) != null) {
+        return ApplyResult.Status.SUPERSEDED;
       }
       WriteRule.Decision decision =
           WriteRule.decideWrite(replica, write, Origin.CLIENT, watermarkMs, LIMITS);

@@ -216,6 +216,22 @@ class KeyStateTest {
   }
 
   @Test
+  void entryThatRelease041SupersededBeforeALegacyFloorRemovesNoRestartWithAStalledHorizon() {
+    KeyState old = createExpiringWrite(9, 100, 400);
+    long stampMs = old.getCollectionTimeMs() + 1_000;
+    Version version = createWriterWrite("truck", 1, "restart", stampMs).versions().get(0);
+    KeyState restart =
+        KeyState.ofWrite(version.withStamp(stampMs, /* horizonMs= */ 300), VersionVector.EMPTY);
+    KeyState replicaWithFloor = Format4.mergeStates(old.applyFloors(WRITER_FLOOR), restart);
+    KeyState replicaWithoutFloor = Format4.mergeStates(old, restart);
+
+    assertThat(getValues(replicaWithFloor)).containsExactly("restart");
+    assertThat(getValues(replicaWithoutFloor)).containsExactly("expiring");
+    assertThat(getValues(replicaWithFloor.merge(replicaWithoutFloor))).containsExactly("restart");
+    assertThat(getValues(replicaWithoutFloor.merge(replicaWithFloor))).containsExactly("restart");
+  }
+
+  @Test
   void retryBelowALegacyFloorCountsAsAFirstWrite() {
     KeyState state = createWriterWrite("truck", 9, "old", 100).applyFloors(WRITER_FLOOR);
 
