@@ -44,7 +44,7 @@ The others rely on the records in the bugs' files.
 | [BK-3](bugs/BK-3.md) | `upgrade_with_longer_grace_destroys_ttl_values.py` | `UpgradeTest.raisedGracePeriodEndsNoValueEarly` |
 | [BK-4](bugs/BK-4.md) | `format1_restore_during_refill_destroys_values.py`, `newer_format1_backup_is_skipped.py`, `restored_tombstone_destroys_migrated_value.py` | `BackupTest.valueThatFormat1HadDeletedSparesRestartedSequenceThatOneReplicaMissed` |
 | [BK-5](bugs/BK-5.md) | `repeated_restore_destroys_restarted_sequence.py`, `repeated_restore_revives_replaced_values.py`, `second_generation_restore_drops_live_values.py` | `RestoreRuleTest.valueThatWasRestoredBeforeStillReplacesLateLowerSequence` |
-| [BK-6](bugs/BK-6.md) | `restore_after_failover_keeps_deleted_values.py`, `restore_drops_floor_and_delete.py` | `RestoredStateTest.floorOfStandbyRemovesOnlyWhatItHadRestored` |
+| [BK-6](bugs/BK-6.md) | `restore_after_failover_keeps_deleted_values.py`, `restore_drops_floor_and_delete.py` | `RestoreRuleTest.floorOfStandbyRemovesOnlyWhatItHadRestored` |
 | [BK-7](bugs/BK-7.md) | `restore_drops_writer_value_under_target_floor.py`, `restore_revives_values_of_merged_writers.py` | `RestoreRuleTest.writerFloorOfSourceCoversMarkerThatWasRaised` |
 | [BK-8](bugs/BK-8.md) | `restart_after_restore_serves_expired_values.py`, `restore_shows_expired_values.py` | `BackupTest.restoredValueExpiresWithoutCountedDowntime` |
 | [BK-9](bugs/BK-9.md) | `reordered_format1_restores_revive_deleted_values.py`, `restore_forgets_deleted_ttl_value.py`, `restore_undoes_delete_of_absent_key.py` | `RestoreRuleTest.deletedValueIsRememberedForItsTtl`, `BackupTest.deleteOfAbsentKeyOutlastsTheGracePeriod`, `RestoreRuleTest.collectedDeleteOfFormat1ReplacesValueOfEarlierBackup`, `RestoreRuleTest.contextDeleteOfFormat1ReplacesValueOfEarlierBackup` |

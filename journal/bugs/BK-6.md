@@ -16,6 +16,6 @@ They are ordinary vector entries that no write has as its dot, so no format chan
 **Cost.** In another cluster, each restored version has one more entry, about 30 bytes for a writer. Values that 0.2.0 restored have no source until their backup is restored again.
 
 **After the fix.** The independent backup tester (a model) restored a standby's backup into the original cluster, where its floor removed nothing. The origin dot had made that floor appear earlier.
-An import entry now lists the dots that the standby restored: `RestoredStateTest.floorOfStandbyRemovesOnlyWhatItHadRestored`. It costs about 40 more bytes for each restored key,
+An import entry now lists the dots that the standby restored: `RestoreRuleTest.floorOfStandbyRemovesOnlyWhatItHadRestored`. It costs about 40 more bytes for each restored key,
 and such a key no longer takes the merge's shortcut for a single writer.
 That test failed without the fix, and the tester's script passed once. `RestoredStateTest.writerFloorOfStandbyRemovesWhatItHadRestored` covers the writer floor.

@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** A connection is closed only after it has been stalled for 20 consecutive ticks. A pause is one tick, so the client first reads the replies that wait in its sockets.
 The close had also dropped some of the old writes of [CL-75](CL-75.md), so a proxy now checks a batch's age when it flushes.
 
-**Test.** `PausedClientTest.keepsABusyConnectionAcrossAPauseAboveTheStallTimeout`. It replaces `paused_proxy_refuses_new_writes.py`.
+**Test.** `PausedClientTest.keepsABusyConnectionAcrossAPauseAboveTheStallTimeout` fails without the 20 ticks. It replaces `paused_proxy_refuses_new_writes.py`.

@@ -19,9 +19,10 @@ No directory was rolled back or cloned, and no write is lost. It occurred for 1 
 
 | History | Cause | Fix |
 |---|---|---|
-| The erased disk's last process had reached only one peer, which answers after the catch-up. | Any newly revealed process was late. | A directory that began empty and has recorded that loss counts it as the same loss, if the peer's first answer names no process of this directory. It still catches up again. |
+| The erased disk's last process had reached only one peer, which answers after the catch-up. | Any newly revealed process was late. | A directory that began empty and has recorded that loss counts it as the same loss, if the peer's first answer names only processes with lower incarnations than this directory's first. It still catches up again. |
 | The erased node stops before its first blobs are durable (seed 3000226). | A missing set of checked peers meant a directory of 0.4.1. | It means that only if all peers have answered an earlier process. |
 
-The first fix also omits the warning if the name's old disk runs beside the new one, restarts, and reaches only that peer. A higher offset of the same process was already treated so.
+The first fix did not compare incarnations at first. It omitted the warning if the name's old disk restarted beside the new one and reached only that peer. `OldDiskAfterErasureTest` then lost an acknowledged write, and no check failed.
+Incarnations follow wall time, so two cases remain, by reading. A fast clock at the empty disk's start still omits that warning, and a slow one raises it needlessly. An old disk that runs on without a restart has never raised it.
 
 `ErasedDiskTest` has a test for corruption and for each row, and each failed without its fix.

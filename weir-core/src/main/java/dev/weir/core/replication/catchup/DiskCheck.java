@@ -389,13 +389,16 @@ final class DiskCheck {
     recordLostPositions(Stream.concat(lostPositions.stream(), lostPredecessors.stream()).toList());
   }
 
-  /** A process that descends from this directory has reported it as a predecessor. */
+  /**
+   * A process that descends from this directory has reported it as a predecessor. An old disk that
+   * has restarted beside this directory has a later incarnation, as far as wall clocks show.
+   */
   private boolean showsErasedProcess(Reply firstReply) {
     return hasStartedEmpty()
         && !positions.lostPositions().isEmpty()
         && Stream.concat(
                 firstReply.listOtherPositions().stream(), firstReply.predecessors().stream())
-            .noneMatch(positions::hasProcess);
+            .allMatch(positions::precedesFirstStart);
   }
 
   /** Returns whether the peer had heard from this directory before this process reported. */

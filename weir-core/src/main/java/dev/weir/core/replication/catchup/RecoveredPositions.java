@@ -78,6 +78,11 @@ public record RecoveredPositions(
     return starts.stream().anyMatch(it -> it.incarnation() == position.incarnation());
   }
 
+  /** Returns whether {@code position} has a lower incarnation than all processes that ran here. */
+  boolean precedesFirstStart(LogPosition position) {
+    return position.incarnation() < starts.get(0).incarnation();
+  }
+
   /** Returns whether a later process has recovered what the process of {@code position} wrote. */
   boolean hasEarlierProcess(LogPosition position) {
     return starts.stream().anyMatch(it -> it.recovered().incarnation() == position.incarnation());
