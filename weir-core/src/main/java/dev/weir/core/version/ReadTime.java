@@ -56,6 +56,7 @@ public record ReadTime(
   /**
    * Returns the stamp at which monotonic clocks will have measured the TTL of {@code version}. An
    * import and a write of an earlier release have the stamp of a clock that may have been behind.
+   * The downtime before an upgrade does not count, because wall clocks have estimated it.
    */
   private long getMeasuredExpiryMs(Version version) {
     return version.expiresAtMs() == Version.NEVER_EXPIRES
@@ -64,7 +65,7 @@ public record ReadTime(
             || version.arrivalDelayMs() != 0
             || version.timelineTag() != 0
         ? Version.NEVER_EXPIRES
-        : getExpiryStampMs(version) + STAMP_TOLERANCE_MS;
+        : Math.max(version.getExpiryStampMs(), getExpiryStampMs(version)) + STAMP_TOLERANCE_MS;
   }
 
   private boolean isLiveByStamp(Version version) {
