@@ -11,6 +11,8 @@ from history import ACKNOWLEDGED, NEVER_STORED, Violation
 OUTCOMES = ["PENDING", "OK", "HINTED", "UNAVAILABLE", "SUPERSEDED", "OVERLOADED", "DISCONNECTED", "UNSENT", "OTHER"]
 ACKNOWLEDGED_CODES = {OUTCOMES.index(outcome) for outcome in ACKNOWLEDGED}
 VALUE_BYTES = 1024
+COMMON_BYTES = hashlib.shake_128(b"common").digest(VALUE_BYTES)
+INCOMPRESSIBLE_INTERVAL = 7
 WRITER = "vehicle"
 HISTORY_INTERVAL = 4
 
@@ -52,7 +54,10 @@ class FleetLog:
         return f"fleet-{{{self.generator}-{key_id % self.vehicle_count}}}-{key_id:010}"
 
     def compute_value(self, sequence):
-        return hashlib.shake_128(b"%d %d" % (self.generator, sequence)).digest(VALUE_BYTES)
+        """Most values are compressible, so that the Java client sends them compressed and nodes log them so."""
+        random_byte_count = VALUE_BYTES if sequence % INCOMPRESSIBLE_INTERVAL == 0 else VALUE_BYTES // 4
+        random_bytes = hashlib.shake_128(b"%d %d" % (self.generator, sequence)).digest(random_byte_count)
+        return random_bytes + COMMON_BYTES[random_byte_count:]
 
     def parse_sequence(self, reply):
         """Returns the sequence in a reply of KV.GET or KV.LOCAL, if it is the only sibling and its value is intact."""
