@@ -19,6 +19,7 @@ import dev.weir.protocol.direct.WriteFrameReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -127,6 +128,29 @@ class DirectCommandsTest extends SharedCluster {
       assertThat(owner.callForText("DIRECT.DICTIONARY", "x".repeat(16_385)))
           .startsWith("-ERR the dictionary has 16385 bytes");
       assertThat(owner.callForText("DIRECT.WRITE", frame)).contains("no dictionary");
+    }
+  }
+
+  @Test
+  void refusesFurtherDictionariesUntilAConnectionCloses() throws Exception {
+    var owners = new ArrayList<RespTestClient>();
+    try (RespTestClient lateClient = cluster.connect(1)) {
+      for (int index = 0; index < 1_024; index++) {
+        owners.add(cluster.connect(1));
+        assertThat(owners.get(index).callForText("DIRECT.DICTIONARY", "sample")).isEqualTo("+OK");
+      }
+
+      assertThat(lateClient.callForText("DIRECT.DICTIONARY", "sample"))
+          .startsWith("-OVERLOADED the node has 1024 dictionaries");
+
+      owners.get(0).close();
+      TestSupport.waitUntil(
+          "the node accepts a dictionary",
+          () -> lateClient.callForText("DIRECT.DICTIONARY", "sample").equals("+OK"));
+    } finally {
+      for (RespTestClient owner : owners) {
+        owner.close();
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +105,43 @@ class CompressedValuesTest extends StoreTestBase {
 
     assertThat(listFilesWithDictionary()).isEmpty();
     fixture.verifyKeys(0, 1_000, CompressedValuesTest::createPut);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "8"})
+  void readsValuesWhoseDictionariesHaveLeftTheCaches(String valueCacheMib) throws IOException {
+    fixture.settings.put("storage.value_cache_mib", valueCacheMib);
+    fixture.restart();
+    int valuesPerDictionary = Writes.DICTIONARY.getBytes().length / 1_000 + 2;
+    List<ValueDictionary> dictionaries =
+        Stream.generate(() -> new ValueDictionary(Writes.DICTIONARY.getBytes()))
+            .limit(1_200)
+            .toList();
+    int keyCount = dictionaries.size() * valuesPerDictionary;
+
+    fixture.writeKeysInBursts(
+        0,
+        keyCount,
+        100,
+        number ->
+            replacePayload(
+                createPut(number),
+                value ->
+                    new CompressedValue(
+                        dictionaries.get(number / valuesPerDictionary),
+                        value.getBytes(),
+                        value.getPlainLength())));
+
+    int storedCount = 0;
+    for (Path file : listFilesWithDictionary()) {
+      String text = Files.readString(file, ISO_8859_1);
+      storedCount += (text.length() - text.replace(DICTIONARY_TEXT, "").length()) / DICTIONARY_TEXT.length();
+    }
+    assertThat(storedCount).isGreaterThan(1_024);
+    fixture.verifyKeys(0, keyCount, CompressedValuesTest::createPut);
+    fixture.restartAfterPowerLoss();
+    fixture.verifyKeys(0, keyCount, CompressedValuesTest::createPut);
+    assertThat(fixture.getStatus().corruptionCount()).isZero();
   }
 
   @Test
