@@ -17,6 +17,7 @@ import dev.weir.core.net.MessageType;
 import dev.weir.core.net.NodeId;
 import dev.weir.core.ring.Voter;
 import dev.weir.core.store.BlobStore;
+import dev.weir.core.net.HostIdentity;
 import dev.weir.sim.SimulatedCluster;
 import dev.weir.sim.SimulatedHost;
 import dev.weir.sim.disk.DiskImage;
@@ -40,6 +41,24 @@ class MetadataLogTest {
     var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
 
     assertThat(driver.getVoters()).hasSize(expectedVoterCount).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 3", "6, 5"})
+  void electsALeaderAfterTheLossOfAHostWithThreeNodes(int nodeCount, int expectedVoterCount) {
+    var driver = new ClusterDriver(SimulatedCluster.builder().nodeCount(nodeCount));
+    List<SimulatedHost> sharingNodes = driver.cluster.getHosts().subList(0, 3);
+    for (SimulatedHost node : sharingNodes) {
+      node.crash();
+      node.setHostIdentity(new HostIdentity("large", ""));
+      node.start();
+      driver.cluster.runFor(Duration.ofSeconds(40));
+    }
+    assertThat(driver.getVoters()).hasSize(expectedVoterCount);
+
+    sharingNodes.forEach(SimulatedHost::cutPower);
+
+    assertThat(driver.waitForLeader()).isNotIn(sharingNodes);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.weir.core.runtime.Futures;
 import io.microraft.MembershipChangeMode;
 import io.microraft.report.RaftGroupMembers;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,13 +27,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the metadata log on 5 nodes, or on 3 in a cluster of fewer than 5, spread over zones and
+ * Keeps the metadata log on 5 nodes, or on 3 in a small cluster, spread over zones and
  * hosts. It runs on the leader and makes one change at a time: a successor joins as a learner and
  * is promoted before its predecessor is removed.
  */
@@ -74,8 +77,16 @@ final class VoterSelector {
     return voters;
   }
 
+  /** Five voters would give one of 3 hosts the majority, if the others have one node each. */
   private static int getRequiredCount(MemberList memberList) {
-    return memberList.getMembers(MemberState.ACTIVE).size() >= 5 ? 5 : 3;
+    List<Member> members = memberList.getMembers(MemberState.ACTIVE);
+    Collection<Long> nodeCounts =
+        members.stream()
+            .map(member -> memberList.getHosts().getHostId(member.descriptor()))
+            .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+            .values();
+    boolean hasDominantHost = nodeCounts.size() == 3 && Collections.frequency(nodeCounts, 1L) == 2;
+    return members.size() >= 5 && !hasDominantHost ? 5 : 3;
   }
 
   /** Returns the active non-voter that shares a host, and then a zone, with the fewest voters. */
