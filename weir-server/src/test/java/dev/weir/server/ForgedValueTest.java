@@ -161,7 +161,8 @@ class ForgedValueTest extends SharedCluster {
           FrameRecord record = createRecord("key" + attemptCount.incrementAndGet(), VALUE_BYTES);
           boolean isStored = true;
           for (int index = 0; index < REPLICA_COUNT; index++) {
-            isStored &= tryStoreRecord(index, record, forgeHeader(compressValue(index), VALUE_BYTES));
+            isStored &=
+                tryStoreRecord(index, record, forgeHeader(compressValue(index), VALUE_BYTES));
           }
           return isStored;
         });

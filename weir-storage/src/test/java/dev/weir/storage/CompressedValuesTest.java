@@ -135,7 +135,8 @@ class CompressedValuesTest extends StoreTestBase {
     int storedCount = 0;
     for (Path file : listFilesWithDictionary()) {
       String text = Files.readString(file, ISO_8859_1);
-      storedCount += (text.length() - text.replace(DICTIONARY_TEXT, "").length()) / DICTIONARY_TEXT.length();
+      storedCount +=
+          (text.length() - text.replace(DICTIONARY_TEXT, "").length()) / DICTIONARY_TEXT.length();
     }
     assertThat(storedCount).isGreaterThan(1_024);
     fixture.verifyKeys(0, keyCount, CompressedValuesTest::createPut);

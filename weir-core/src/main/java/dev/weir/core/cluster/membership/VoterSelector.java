@@ -35,9 +35,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the metadata log on 5 nodes, or on 3 in a small cluster, spread over zones and
- * hosts. It runs on the leader and makes one change at a time: a successor joins as a learner and
- * is promoted before its predecessor is removed.
+ * Keeps the metadata log on 5 nodes, or on 3 in a small cluster, spread over zones and hosts. It
+ * runs on the leader and makes one change at a time: a successor joins as a learner and is promoted
+ * before its predecessor is removed.
  */
 final class VoterSelector {
   private static final Logger LOGGER = LoggerFactory.getLogger(VoterSelector.class);
