@@ -215,11 +215,14 @@ class ClientOperationsTest extends ClientTestBase {
       futures.add(client.put(key, VALUE, WriteOptions.NONE));
       client.eventLoops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
     }
+    long unansweredFlushCount = client.getStats().flushCount() - initialFlushCount;
     firstNode.replyGate.complete(null);
     assertAcknowledged(futures);
     long flushCount = client.getStats().flushCount() - initialFlushCount;
     waitForTicks(2);
-    assertThat(flushCount).isLessThanOrEqualTo(2 + countOtherCommands() - initialOtherCount);
+    long otherCount = countOtherCommands() - initialOtherCount;
+    assertThat(unansweredFlushCount).isLessThanOrEqualTo(1 + otherCount);
+    assertThat(flushCount).isLessThanOrEqualTo(2 + otherCount);
   }
 
   private long countOtherCommands() {
