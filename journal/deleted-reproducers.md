@@ -159,7 +159,7 @@ The others rely on the records in the bugs' files.
 | [ME-6](bugs/ME-6.md) | `leader_crash_during_rebalance_blocks_reads.py` | `FenceTest.keyStaysReadableWithOneReplicaDownIfTheReplyToTheFenceIsLost`, `FenceTest.targetIsCaughtUpAtCommit` |
 | [ME-7](bugs/ME-7.md) | `restarted_empty_node_hides_data_loss.py` | `DataLossReportTest`, `FalseDataLossTest.rebootOfANewMemberThatOnePeerHasNeverAnsweredIsNoLoss` |
 | [ME-8](bugs/ME-8.md) | `lost_voter_hosts_cannot_be_replaced.py`, `reboot_during_replace_loses_metadata_quorum.py` | `SuccessorTest.mostVotersAreReplacedAtOtherAddresses`, `SuccessorTest.successorOfBannedVoterLetsARebootedVoterRecover` |
-| [ME-9](bugs/ME-9.md) | `nodes_moved_together_never_rejoin.py` | `ClonedDiskTest.outdatedCopyDoesNotDisplaceTheLastCopyOfAWrite` |
+| [ME-9](bugs/ME-9.md) | `nodes_moved_together_never_rejoin.py` | Removed by ME-4: the replacement without a flag. `ClonedDiskTest.twoNodesThatMoveTogetherLoseNothing` has the rejoin. |
 | [ME-10](bugs/ME-10.md) | `repeated_replace_removes_healthy_node.py` | `SuccessorTest.repeatedReplacementChangesNothingAlthoughAnotherNodeIsUnjoined` |
 | [ME-11](bugs/ME-11.md) | `replace_of_failed_disk_never_finishes.py` | `SuccessorTest.statusNamesTheCommandThatRemovesAReplacedNodeWithADeadDisk` |
 | [ME-12](bugs/ME-12.md) | `reused_seed_addresses_stop_nodes.py` | `FormationTest.refusesTheDirectoryOfAnotherCluster` |

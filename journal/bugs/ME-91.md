@@ -23,6 +23,6 @@ No directory was rolled back or cloned, and no write is lost. It occurred for 1 
 | The erased node stops before its first blobs are durable (seed 3000226). | A missing set of checked peers meant a directory of 0.4.1. | It means that only if all peers have answered an earlier process. |
 
 The first fix did not compare incarnations at first. It omitted the warning if the name's old disk restarted beside the new one and reached only that peer. `OldDiskAfterErasureTest` then lost an acknowledged write, and no check failed.
-Incarnations follow wall time, so two cases remain, by reading. A fast clock at the empty disk's start still omits that warning, and a slow one raises it needlessly. An old disk that runs on without a restart has never raised it.
+Only wall time tells that restart from one before the erasure, so two cases remain, by reading. A fast clock at the empty disk's start still omits that warning, and a slow one raises it needlessly. An old disk that runs on without a restart has never raised it.
 
 `ErasedDiskTest` has a test for corruption and for each row, and each failed without its fix.
