@@ -99,7 +99,7 @@ public final class ScaleBenchmark {
   }
 
   private void waitUntilReady(Process indexer) throws InterruptedException {
-    for (int count = 0; indexer.isAlive() && count < 1_200; count++) {
+    for (int count = 0; indexer.isAlive() && count < 2_400; count++) {
       try {
         getBody("/readyz");
         return;
@@ -107,7 +107,7 @@ public final class ScaleBenchmark {
         Thread.sleep(50);
       }
     }
-    throw new IllegalStateException("the indexer has exited, or is not ready after a minute");
+    throw new IllegalStateException("the indexer has exited, or is not ready after 2 minutes");
   }
 
   private void measureIndexer(Process indexer, int seconds) throws Exception {

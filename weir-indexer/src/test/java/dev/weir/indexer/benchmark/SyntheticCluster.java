@@ -40,6 +40,7 @@ final class SyntheticCluster implements AutoCloseable {
   static final int NODE_COUNT = 120;
 
   private static final long INTERVAL_MS = 10_000;
+  private static final int THREAD_COUNT = 8;
   private static final int PARTITION_COUNT = 1_024;
   private static final int PAGE_KEY_COUNT = 900;
   private static final byte[] CONTEXT = "c".repeat(96).getBytes(UTF_8);
@@ -51,7 +52,7 @@ final class SyntheticCluster implements AutoCloseable {
   private final byte[] slotTable;
   private final Map<String, int[]> vehiclesBySlots = new ConcurrentHashMap<>();
   private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(3, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(THREAD_COUNT, NioIoHandler.newFactory());
   private volatile long endMs = Long.MAX_VALUE;
 
   /** Three fifths of the vehicles are in 200 cities of Zipf's sizes, and the rest anywhere. */
