@@ -156,3 +156,14 @@ An [indexer](spatial-index.md) may add 15% to the nodes' CPU time. A profile of 
 Stopping the scan of a value at its last selected field would be faster still, but would accept a truncated value as JSON.
 
 Wrong guess: that one shard for each node keeps up. On saturated nodes with a write p99 of 100 ms, four shards delivered about 10,000 of 13,333 changes a second, because each waits for its page of at most 1,000 keys. There are now two for each node.
+
+`NodeCostBenchmark` then ran on 4 nodes with 6,667 reports/s, half of the fleet's rate for each node, on CPUs with 63% steal time. Phases of 10 s alternate, and the compilers are left out.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| CPU per report without and with an indexer, µs | 217, 242 | 175, 243 | 215, 243 |
+| Write p99, ms | 57, 69 | 60, 60 | 62, 67 |
+| Lag p99, ms | 363 | 311 | 337 |
+
+**The mean is 20% more, which misses the target.** Loading the 66,670 keys took 12 s. The code before these changes was not run in the same setting.
+What remains is spread over a quorum read of each key. A large gain needs an entry that one replica sends alone, which would weaken the feed's guarantees.

@@ -29,6 +29,22 @@ A start must also read the changes that arrive meanwhile, so it takes `keys / (t
 
 **The collapse** is put down to the fair read-write lock, by reasoning and not by a profile. Each page took it twice, and each turn of the writer waited for all queries that had queued. One thread now applies all waiting pages in one turn.
 
+## Results against the targets
+
+Both runs have the final design, and the synthetic feed has 8 threads. It had 3 in the runs above, which may have limited them.
+
+| | Target | 4 CPUs, 54% steal time | 7 CPUs, 51% steal time |
+|---|---|---|---|
+| Start | 30 s | 56 s and 93 CPU-seconds. It had nearly all keys after 13 s. | 69 s and 115 CPU-seconds |
+| Without queries | | 1.45 cores, and a lag of 195 to 364 ms in three samples | |
+| With 200 viewports a second, 20 streams and a density grid each second | | It got 1.5 cores, fell behind, and refused connections. | 2.17 cores and 2.3 GiB of RSS |
+| Viewport p50 and p99 over HTTP; by `GEOSEARCH` | p99 of 10 ms | | 31 and 87 ms; 29 and 86 ms |
+| Lag p50 and p99 | 500 ms | | 368 and 1,673 ms |
+
+**No time target is met on this host.** The CPU time and the memory fit, and 200 viewports equalled a brute-force search. A start costs 2.8 µs for each entry once it is warm, which would allow 30 s on 4 whole cores, but that is an estimate.
+The runs must be repeated on an idle machine. If the viewport still misses, the next step is to take the lock away from queries: each waits for a turn of the writer, and for any thread that is preempted while it holds the lock.
+Without enough CPU time, queries also slow the feed, because nothing gives it priority.
+
 ## Queries
 
 - A box with over 32,768 candidates reads all rows in order, and releases the lock after each 32,768. A traversal of the tree cannot release it, because a moving vehicle could pass the traversal.

@@ -276,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [FE-31](FE-31.md) | A resumed `weir scan` appends its first entry to a partial line of its output file | fixed, with a documented limit |
 | [FE-32](FE-32.md) | The geofence example raises a false `left` when the newest sibling expires | fixed |
 | [FE-33](FE-33.md) | A cursor expires when a former replica becomes absent, although no write is lost | open |
+| [FE-34](FE-34.md) | A late report can move a vehicle back after a hinted one | open |
 | [ME-1](ME-1.md) | Remounted volumes delete acknowledged writes as orphans | fixed, with a documented limit |
 | [ME-2](ME-2.md) | HEALTHY while an aborted transfer's target holds the last copy | fixed |
 | [ME-3](ME-3.md) | The data loss check counts a node with a dead disk | fixed |

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpatialIndexTest {
   private static final long NEVER = Long.MAX_VALUE;
@@ -153,6 +154,15 @@ class SpatialIndexTest {
 
     assertThat(index.findKey(KEY).longitude()).as(name).isEqualTo(isApplied ? 2 : 1);
     assertThat(index.getStatus().outdatedCount()).isEqualTo(isApplied ? 0 : 1);
+  }
+
+  @Test
+  @ExpectedToFail("FE-34: an entry has no epoch, so a late report looks like a restarted sequence")
+  void ignoresALateReportThatFollowsAHintedOne() {
+    applyReport(KEY, createReport(1, 1, 5, 100));
+    applyReport(KEY, createReport(2, 1, 4, 110));
+
+    assertThat(index.findKey(KEY).longitude()).isEqualTo(1);
   }
 
   @Test
