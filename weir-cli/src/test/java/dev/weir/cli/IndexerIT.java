@@ -73,7 +73,7 @@ class IndexerIT {
       writes.add(
           putValue(
               "car:grid" + id,
-              formatValue(10 + id % 100 * 0.01, 50 + id / 100 * 0.01, "" + id % 2),
+              formatValue(10 + id % 100 * 0.01, 50 + Math.floorDiv(id, 100) * 0.01, "" + id % 2),
               WriteOptions.NONE));
       if (id % 100 == 0) {
         writes.forEach(CompletableFuture::join);
