@@ -47,6 +47,10 @@ The changed seeds also hit [ME-91](bugs/ME-91.md), whose empty-disk case was the
 | Method | `history` | `reports` | Ratio |
 |---|---|---|---|
 | One cluster, alternating phases of 14 s | 153, 134, 116 | 183, 141, 140 | 1.20, 1.05, 1.20 |
+| Two clusters at once on 12 cores, with checkpoints of 128 MiB; three phases of 25 s after 90 s | 155, 167, 168 | 253, 239, 266 | 1.63, 1.43, 1.58 |
 
-The alternating phases flatter the ratio: the compilers were still busy, and one phase's checkpoints ran in the next. The client sent 932 bytes per history write, and 960 per report.
+**The target of 1.3 is not shown.** The alternating phases flatter the ratio: the compilers were still busy, and one phase's checkpoints ran in the next. The second method includes each cluster's own background work. It is too harsh: small checkpoints write each status's index row more often, and the `reports` cluster was short of CPU time and refused up to 2% of its writes.
+A long run with default settings on an idle machine must decide. What remains per latest key is a state change, a tree update, a change-log entry, an index row per checkpoint and the cleaning of its old value.
+
+The client sent 932 bytes per history write, and 960 per report.
 The ratio at saturation was not measured. It must be higher, since the fixed costs per pass and commit then no longer count.

@@ -1,5 +1,7 @@
 package dev.weir.kafka;
 
+import java.util.Locale;
+import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.client.WriteOptions;
@@ -32,6 +34,7 @@ final class RecordMapper {
   private final Template sequence;
   private final Template epoch;
   private final Duration ttl;
+  private final WritePriority priority;
 
   /** Null if no template uses a field, so that values need not be JSON. */
   private final @Nullable JsonFields jsonFields;
@@ -44,6 +47,7 @@ final class RecordMapper {
     sequence = Template.parse(config.getString(SinkConfig.SEQUENCE));
     epoch = Template.parse(config.getString(SinkConfig.EPOCH));
     ttl = Duration.ofSeconds(config.getLong(SinkConfig.TTL_SECONDS));
+    priority = WritePriority.valueOf(config.getString(SinkConfig.PRIORITY).toUpperCase(Locale.ROOT));
     if (sequence.placeholders().stream().anyMatch(it -> it.source() == Template.Source.SEQUENCE)) {
       throw new ConfigException(SinkConfig.SEQUENCE + " must not contain ${sequence}");
     }
@@ -84,7 +88,7 @@ final class RecordMapper {
     resolver.sequence = parseNumber(SinkConfig.SEQUENCE, sequence.render(resolver));
     WriteOptions options =
         WriteOptions.ofWriter(writer.render(resolver), resolver.sequence)
-            .withEpoch(parseNumber(SinkConfig.EPOCH, epoch.render(resolver)));
+            .withEpoch(parseNumber(SinkConfig.EPOCH, epoch.render(resolver))).withPriority(priority);
     if (value != null && !ttl.isZero()) {
       options = options.withTtl(ttl);
     }

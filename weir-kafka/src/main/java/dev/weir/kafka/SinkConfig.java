@@ -23,6 +23,7 @@ final class SinkConfig extends AbstractConfig {
   static final String SEQUENCE = "weir.sequence";
   static final String EPOCH = "weir.epoch";
   static final String TTL_SECONDS = "weir.ttl.seconds";
+  static final String PRIORITY = "weir.priority";
   static final String MAX_PENDING_WRITES = "weir.max.pending.writes";
   static final String USER = "weir.user";
   static final String PASSWORD = "weir.password";
@@ -83,6 +84,8 @@ final class SinkConfig extends AbstractConfig {
               Range.between(0, MAX_TTL_SECONDS),
               Importance.HIGH,
               "The TTL of the key. 0 means no expiry. The latest key never expires.")
+          .define(PRIORITY, ConfigDef.Type.STRING, "normal", ConfigDef.CaseInsensitiveValidString.in("normal", "low"), Importance.MEDIUM,
+              "With low, the writes use only the capacity that other requests leave.")
           .define(
               MAX_PENDING_WRITES,
               ConfigDef.Type.INT,

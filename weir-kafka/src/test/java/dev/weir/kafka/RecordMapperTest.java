@@ -1,5 +1,6 @@
 package dev.weir.kafka;
 
+import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -52,7 +53,7 @@ class RecordMapperTest {
             SinkConfig.LATEST_KEY, "{${key}}:status",
             SinkConfig.SEQUENCE, "${value.gps.at}",
             SinkConfig.EPOCH, "${header.boot}",
-            SinkConfig.TTL_SECONDS, "60"));
+            SinkConfig.PRIORITY, "low", SinkConfig.TTL_SECONDS, "60"));
 
     RecordMapper.Write write = mapValue(JSON.getBytes(UTF_8));
 
@@ -62,7 +63,7 @@ class RecordMapperTest {
         .usingRecursiveComparison()
         .isEqualTo(
             WriteOptions.ofWriter("17", 2_000)
-                .withEpoch(77)
+                .withEpoch(77).withPriority(WritePriority.LOW)
                 .withTtl(Duration.ofMinutes(1))
                 .withLatestKey("{17}:status".getBytes(UTF_8)));
   }
