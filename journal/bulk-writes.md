@@ -14,6 +14,9 @@ HTTP took one write per request: 500 reports needed 2.8 s on one connection. Not
 
 Lines are parsed on the HTTP thread, and go to the event loop in groups of 128. A first version finished the reply twice when a result's write completed synchronously, which closed a persistent connection. The test of a pipelined request found it.
 
+With 1,024 lines in flight instead of 512, four of six cold clusters on two busy cores failed lines. In three, the congested coordinator had lowered its admission limit, and then refused the rest of the upload at once.
+The window is 512 again, and `BatchWriteQueue` holds lines back at half of that limit.
+
 ## gzip
 
 The input is decompressed in steps of 256 bytes, because deflate can expand a step by 1,032 and that much is reserved first. Memory is thus bounded for any body. The ratio limit of 200 exists for the CPU time, which a small body could otherwise take from all HTTP clients.
@@ -27,7 +30,7 @@ Exports had no expiry times, so the first version made all history permanent unl
 
 ## Figures
 
-Three cold nodes and the client shared 12 cores, with a disk that other work kept busy. Reports had 1 KB. These are single runs, with 512 lines in flight and only the client compiler in `weir import`. Both were raised afterwards, and not measured again.
+Three cold nodes and the client shared 12 cores, with a disk that other work kept busy. Reports had 1 KB. These are single runs, from before the queue above, and with only the client compiler in `weir import`.
 
 | Job | Result |
 |---|---|

@@ -1,14 +1,14 @@
 package dev.weir.kafka;
 
-import java.util.Locale;
-import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.client.WriteOptions;
 import dev.weir.protocol.LatestKeyRule;
+import dev.weir.protocol.WritePriority;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -47,7 +47,8 @@ final class RecordMapper {
     sequence = Template.parse(config.getString(SinkConfig.SEQUENCE));
     epoch = Template.parse(config.getString(SinkConfig.EPOCH));
     ttl = Duration.ofSeconds(config.getLong(SinkConfig.TTL_SECONDS));
-    priority = WritePriority.valueOf(config.getString(SinkConfig.PRIORITY).toUpperCase(Locale.ROOT));
+    priority =
+        WritePriority.valueOf(config.getString(SinkConfig.PRIORITY).toUpperCase(Locale.ROOT));
     if (sequence.placeholders().stream().anyMatch(it -> it.source() == Template.Source.SEQUENCE)) {
       throw new ConfigException(SinkConfig.SEQUENCE + " must not contain ${sequence}");
     }
@@ -88,7 +89,8 @@ final class RecordMapper {
     resolver.sequence = parseNumber(SinkConfig.SEQUENCE, sequence.render(resolver));
     WriteOptions options =
         WriteOptions.ofWriter(writer.render(resolver), resolver.sequence)
-            .withEpoch(parseNumber(SinkConfig.EPOCH, epoch.render(resolver))).withPriority(priority);
+            .withEpoch(parseNumber(SinkConfig.EPOCH, epoch.render(resolver)))
+            .withPriority(priority);
     if (value != null && !ttl.isZero()) {
       options = options.withTtl(ttl);
     }

@@ -84,7 +84,12 @@ final class SinkConfig extends AbstractConfig {
               Range.between(0, MAX_TTL_SECONDS),
               Importance.HIGH,
               "The TTL of the key. 0 means no expiry. The latest key never expires.")
-          .define(PRIORITY, ConfigDef.Type.STRING, "normal", ConfigDef.CaseInsensitiveValidString.in("normal", "low"), Importance.MEDIUM,
+          .define(
+              PRIORITY,
+              ConfigDef.Type.STRING,
+              "normal",
+              ConfigDef.CaseInsensitiveValidString.in("normal", "low"),
+              Importance.MEDIUM,
               "With low, the writes use only the capacity that other requests leave.")
           .define(
               MAX_PENDING_WRITES,

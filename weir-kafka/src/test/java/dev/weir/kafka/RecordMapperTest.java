@@ -1,11 +1,11 @@
 package dev.weir.kafka;
 
-import dev.weir.protocol.WritePriority;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.client.WriteOptions;
+import dev.weir.protocol.WritePriority;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,10 +50,16 @@ class RecordMapperTest {
   void buildsTheOptionsOfAReport() {
     settings.putAll(
         Map.of(
-            SinkConfig.LATEST_KEY, "{${key}}:status",
-            SinkConfig.SEQUENCE, "${value.gps.at}",
-            SinkConfig.EPOCH, "${header.boot}",
-            SinkConfig.PRIORITY, "low", SinkConfig.TTL_SECONDS, "60"));
+            SinkConfig.LATEST_KEY,
+            "{${key}}:status",
+            SinkConfig.SEQUENCE,
+            "${value.gps.at}",
+            SinkConfig.EPOCH,
+            "${header.boot}",
+            SinkConfig.PRIORITY,
+            "low",
+            SinkConfig.TTL_SECONDS,
+            "60"));
 
     RecordMapper.Write write = mapValue(JSON.getBytes(UTF_8));
 
@@ -63,7 +69,8 @@ class RecordMapperTest {
         .usingRecursiveComparison()
         .isEqualTo(
             WriteOptions.ofWriter("17", 2_000)
-                .withEpoch(77).withPriority(WritePriority.LOW)
+                .withEpoch(77)
+                .withPriority(WritePriority.LOW)
                 .withTtl(Duration.ofMinutes(1))
                 .withLatestKey("{17}:status".getBytes(UTF_8)));
   }

@@ -38,6 +38,12 @@ class BatchWriteTest extends SharedCluster {
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+  /** The limit of a congested node, which is below the window of one batch. */
+  @Override
+  String[] getSettings() {
+    return new String[] {"admission.max_requests=256"};
+  }
+
   @AfterEach
   void checkThatMemoryIsReleased() throws Exception {
     TestSupport.waitUntil(
@@ -116,7 +122,10 @@ class BatchWriteTest extends SharedCluster {
       body = members.toByteArray();
     }
 
-    assertThat(summarizeResults(postBody(body, isGzip)))
+    HttpResponse<String> response = postBody(body, isGzip);
+
+    assertThat(response.body().lines().filter(line -> line.contains("error")).limit(3)).isEmpty();
+    assertThat(summarizeResults(response))
         .isEqualTo(IntStream.rangeClosed(1, 5_000).mapToObj(number -> number + " OK").toList());
     assertThat(client.call("GET", "long" + isGzip + 5_000)).isEqualTo("v5000");
   }

@@ -26,15 +26,21 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/kv}: what one line means. {@link BatchWriteStream} moves the lines. */
-record BatchWriteRoute(DataService service, RouteTracer tracer) implements Router.Handler {
+record BatchWriteRoute(
+    DataService service, RouteTracer tracer, BatchWriteQueue normalQueue, BatchWriteQueue lowQueue)
+    implements Router.Handler {
   private static final List<String> FIELD_NAMES =
       List.of("key", "value", "delete", "writer", "seq", "context", "ttl", "epoch", "latest");
   private static final byte[] TRUE = "true".getBytes(US_ASCII);
 
+  BatchWriteRoute(DataService service, RouteTracer tracer) {
+    this(service, tracer, new BatchWriteQueue(service), new BatchWriteQueue(service));
+  }
+
   /** One line, and then its result. */
   static final class LineWrite implements ResultCallback<WriteOutcome> {
     private final long lineNumber;
-    private final CompletableFuture<Void> completion = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private @Nullable WriteRequest request;
     private @Nullable WriteOutcome outcome;
     private String errorCode = ErrorCode.UNAVAILABLE.name();
@@ -52,14 +58,14 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
     @Override
     public void onSuccess(WriteOutcome result) {
       outcome = result;
-      completion.complete(null);
+      completion.complete(true);
     }
 
     @Override
     public void onFailure(ErrorCode code, String message) {
       errorCode = code.name();
       errorMessage = message;
-      completion.complete(null);
+      completion.complete(false);
     }
 
     long getLineNumber() {
@@ -90,25 +96,34 @@ record BatchWriteRoute(DataService service, RouteTracer tracer) implements Route
     trace.setKeys(first == null ? new byte[0] : first.key().getBytes(), lines.size());
     WritePriority priority = parsePriority(call);
     trace.setPriority(priority);
+    BatchWriteQueue queue = priority == WritePriority.LOW ? lowQueue : normalQueue;
     for (LineWrite line : lines) {
-      if (line.request == null) {
-        continue;
-      }
-      try {
-        call.caller().checkWrite(line.request);
-        service.admitRequest(call.receivedNanos());
-        service.write(
-            line.request.withPriority(priority),
-            call.receivedNanos(),
+      if (line.request != null) {
+        WriteRequest request = line.request.withPriority(priority);
+        queue.addLine(
             call.deadlineStartNanos(),
-            line);
-      } catch (RequestException e) {
-        line.onFailure(e.getCode(), e.getMessage());
+            deadlineStartNanos -> startLine(call, request, deadlineStartNanos, line),
+            line.completion);
       }
     }
     return CompletableFuture.allOf(
             lines.stream().map(line -> line.completion).toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> trace.finishRequest(0));
+  }
+
+  /** A node closes its connections after a long pause, so that no old write runs. */
+  private void startLine(
+      HttpCall call, WriteRequest request, long deadlineStartNanos, LineWrite line) {
+    try {
+      if (!call.isConnected().getAsBoolean()) {
+        throw new RequestException(ResultCallback.ABANDONED_MESSAGE);
+      }
+      call.caller().checkWrite(request);
+      service.admitRequest(call.receivedNanos());
+      service.write(request, call.receivedNanos(), deadlineStartNanos, line);
+    } catch (RequestException e) {
+      line.onFailure(e.getCode(), e.getMessage());
+    }
   }
 
   private static WriteRequest readRequest(JsonLineParser parser) throws IOException {

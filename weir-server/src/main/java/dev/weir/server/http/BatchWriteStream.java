@@ -31,9 +31,7 @@ final class BatchWriteStream {
 
   private static final int MAX_GROUP_LINE_COUNT = 128;
   private static final int MAX_GROUP_BYTES = 256 << 10;
-
-  /** As many lines as an ordered RESP pipeline has commands in flight. */
-  private static final int MAX_RUNNING_GROUP_COUNT = 8;
+  private static final int MAX_RUNNING_GROUP_COUNT = 4;
 
   /** Reserved for each line's objects and its result. */
   private static final int LINE_OVERHEAD_BYTES = 512;
