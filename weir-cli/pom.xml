@@ -133,6 +133,8 @@
             <id>default</id>
             <configuration>
               <excludedGroups>fault</excludedGroups>
+              <!-- Starts the longest test, ReleaseArchiveIT, among the first. -->
+              <runOrder>reversealphabetical</runOrder>
             </configuration>
           </execution>
           <execution>

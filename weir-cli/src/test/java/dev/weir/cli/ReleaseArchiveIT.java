@@ -7,23 +7,17 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.weir.cli.api.Polling;
-import dev.weir.cli.local.Ports;
 import dev.weir.client.ChangePage;
 import dev.weir.client.ChangeQuery;
-import dev.weir.client.ReadResult;
 import dev.weir.client.Sibling;
 import dev.weir.client.WeirClient;
 import dev.weir.client.WeirException;
 import dev.weir.client.WriteOptions;
 import dev.weir.core.store.StoreStatus;
 import dev.weir.protocol.ErrorCode;
-import dev.weir.server.ServerOptions;
 import dev.weir.server.WeirServer;
-import dev.weir.storage.state.StorageSettings;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,65 +25,28 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Opens the data directories and backups that a release wrote in {@code
- * tools/reproducers/generate_release_archives.py}. A released archive never changes.
- *
- * <p>The directories have a log tail, hints, values from the backup {@code source} of another
- * cluster, a clock lag, and an acknowledged loss of values that the backup {@code before-loss} has.
- * The backup {@code final} lacks only the last writes.
- *
- * <p>Those of 0.3.0 also have discarded values. Those of 0.4.0 have runs and a change log with a
- * cursor, and their {@code final} is an increment.
- *
- * <p>Those of 0.4.1 were written in January 2020 by their wall clocks. They also have an outage of
- * 10 days, writers with several origins and branches, transfers in progress, and the directories of
- * a link from the cluster {@code source}. Their {@code reads} are the replies of that release.
- */
+/** Upgrades the data directories of each release. */
 @ParameterizedClass
 @ValueSource(strings = {"0.3.0", "0.4.0", "0.4.1"})
-class ReleaseArchiveIT {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final String HOST = "127.0.0.1";
-
+class ReleaseArchiveIT extends ReleaseArchiveFixture {
   /** The archived ring has fixed ports, so concurrent builds on one host take turns. */
   private static final int LOCK_PORT = 24_969;
 
-  private final List<WeirServer> servers = new ArrayList<>();
-
-  @Parameter String release;
-  @TempDir Path directory;
-  private JsonNode expectedDirectories;
-  private JsonNode expectedBackups;
-  private List<Integer> ports;
   private ServerSocket portLock;
 
-  @BeforeEach
-  void extractArchives() throws IOException {
-    expectedDirectories = extractArchive("data-directories");
-    expectedBackups = extractArchive("backups");
-  }
-
   @AfterEach
+  @Override
   void stopNodes() throws IOException {
-    servers.forEach(WeirServer::close);
+    super.stopNodes();
     if (portLock != null) {
       portLock.close();
     }
@@ -257,28 +214,6 @@ class ReleaseArchiveIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"source", "before-loss", "final"})
-  void restoresOneBackupIntoANewCluster(String name) {
-    startNewCluster();
-
-    restoreBackup(name);
-
-    assertValues(toValues(expectedBackups.get(name)));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"source before-loss final", "final before-loss source"})
-  void restoresAllBackupsIntoANewClusterInEitherOrder(String names) {
-    startNewCluster();
-
-    Stream.of(names.split(" ")).forEach(this::restoreBackup);
-
-    Map<String, List<String>> expected = toValues(expectedBackups.get("final"));
-    addValues(expected, expectedBackups.get("lost_values"));
-    assertValues(expected);
-  }
-
   private static void assertSuperseded(
       WeirClient client, String key, String writer, JsonNode sequence) {
     // A write that outlasts the higher sequence's TTL gets HINTED if one replica is slow.
@@ -288,18 +223,6 @@ class ReleaseArchiveIT {
         .isInstanceOfSatisfying(
             WeirException.class,
             error -> assertThat(error.getCode()).as(key).isEqualTo(ErrorCode.SUPERSEDED));
-  }
-
-  private void assertValues(Map<String, List<String>> expected) {
-    try (WeirClient client = connectClient()) {
-      assertThat(expected.keySet())
-          .isNotEmpty()
-          .allSatisfy(
-              key ->
-                  assertThat(listLabels(client.get(encode(key)).join()))
-                      .as(key)
-                      .containsExactlyInAnyOrderElementsOf(expected.get(key)));
-    }
   }
 
   private void assertRecordedReads() {
@@ -358,25 +281,8 @@ class ReleaseArchiveIT {
     }
   }
 
-  private static List<String> listLabels(ReadResult result) {
-    return result.siblings().stream().map(ReleaseArchiveIT::getLabel).toList();
-  }
-
-  /** A large value is its label, padded with underscores. */
-  private static String getLabel(Sibling sibling) {
-    return new String(sibling.value(), UTF_8).replace("_", "");
-  }
-
   private static List<Integer> toPorts(JsonNode json) {
     return MAPPER.convertValue(json, new TypeReference<>() {});
-  }
-
-  private static Map<String, List<String>> toValues(JsonNode json) {
-    return MAPPER.convertValue(json, new TypeReference<TreeMap<String, List<String>>>() {});
-  }
-
-  private static void addValues(Map<String, List<String>> values, JsonNode added) {
-    toValues(added).forEach((key, labels) -> values.get(key).addAll(labels));
   }
 
   private void startArchivedCluster() {
@@ -417,85 +323,7 @@ class ReleaseArchiveIT {
     }
   }
 
-  private void startNewCluster() {
-    int basePort = Ports.findBasePort(3);
-    ports = List.of(basePort, basePort + 3, basePort + 6);
-    startNodes("new", ports);
-    runWeir("cluster", "init", "--expect-nodes", "3", "--partitions", "16");
-  }
-
-  private void startNodes(String parentName, List<Integer> nodePorts) {
-    for (int index = 0; index < nodePorts.size(); index++) {
-      String name = "n" + index;
-      String address = HOST + ":" + nodePorts.get(index);
-      servers.add(
-          WeirServer.start(
-              ServerOptions.builder(directory.resolve(parentName).resolve(name), name, address)
-                  .overrides(
-                      Stream.concat(
-                              StorageSettings.SMALL_FOOTPRINT.entrySet().stream()
-                                  .map(entry -> entry.getKey() + "=" + entry.getValue()),
-                              Stream.of("fault_injection.enabled=true"))
-                          .toList())
-                  .seeds(List.of(HOST + ":" + nodePorts.get(0)))
-                  .environment(Map.of())
-                  .build()));
-    }
-  }
-
-  private String formatAddress(int nodeIndex) {
-    return HOST + ":" + ports.get(nodeIndex);
-  }
-
-  private WeirClient connectClient() {
-    return connectClient(formatAddress(0));
-  }
-
-  private static WeirClient connectClient(String address) {
-    return WeirClient.builder().seeds(address).eventLoopThreadCount(1).build();
-  }
-
-  private void restoreBackup(String name) {
-    runWeir("restore", "--dir", directory.resolve("backups").resolve(name).toString());
-  }
-
-  private void runWeir(String... words) {
-    runCommand(
-        Stream.concat(Stream.of(words), Stream.of("--host", formatAddress(0)))
-            .toArray(String[]::new));
-  }
-
-  private static void runCommand(String... arguments) {
-    var output = new StringWriter();
-    int exitStatus = executeCommand(output, arguments);
-    assertThat(exitStatus).as("%s: %s", List.of(arguments), output).isZero();
-  }
-
-  private static int executeCommand(StringWriter output, String... arguments) {
-    var writer = new PrintWriter(output, true);
-    return Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
-  }
-
-  /** Returns the archive's {@code expected.json}. */
-  private JsonNode extractArchive(String kind) throws IOException {
-    Path root = directory.resolve(kind);
-    try (var input =
-        new ZipInputStream(
-            getClass().getResourceAsStream("/" + kind + "/release-" + release + ".zip"))) {
-      for (ZipEntry entry; (entry = input.getNextEntry()) != null; ) {
-        Path file = root.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(input, file);
-      }
-    }
-    return MAPPER.readTree(root.resolve("expected.json").toFile());
-  }
-
   private static String getName(Path path) {
     return path.getFileName().toString();
-  }
-
-  private static byte[] encode(String text) {
-    return text.getBytes(UTF_8);
   }
 }
