@@ -11,6 +11,7 @@ import dev.weir.core.version.KeyState;
 import dev.weir.core.version.Version;
 import dev.weir.protocol.direct.CompressedValue;
 import dev.weir.protocol.direct.ValueDictionary;
+import dev.weir.storage.maintenance.SegmentScan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,6 +174,30 @@ class CompressedValuesTest extends StoreTestBase {
     fixture.restartAfterPowerLoss();
     fixture.verifyKeys(0, 3_000, lastStates);
     assertThat(fixture.getStatus().corruptionCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cleanerSliceCountsDecompressedBytes(boolean isRestarted) throws IOException {
+    fixture.writeKeysInBursts(0, 1_000, 100, CompressedValuesTest::createPut);
+    fixture.writeCheckpoint();
+    String fileName =
+        listFilesWithDictionary().stream()
+            .sorted()
+            .findFirst()
+            .orElseThrow()
+            .getFileName()
+            .toString();
+    if (isRestarted) {
+      fixture.restart(); // The scan then reads all frames, and not only the live ones.
+    }
+    var scan = new SegmentScan(fixture.store.resources);
+    scan.selectSegment(Integer.parseInt(fileName.substring(0, fileName.indexOf('.'))));
+
+    SegmentScan.Slice slice = fixture.loop.call(() -> scan.readSlice(50_000, true));
+
+    assertThat(slice.values().stream().mapToInt(stored -> stored.value().get().length).sum())
+        .isBetween(25_000, 52_000);
   }
 
   @ParameterizedTest

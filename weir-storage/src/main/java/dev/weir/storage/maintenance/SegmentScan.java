@@ -88,7 +88,10 @@ public final class SegmentScan {
         : type == RecordFormat.VALUE || type == RecordFormat.COMPRESSED_VALUE;
   }
 
-  /** Reads about {@code maxBytes}. A failure restarts the segment. */
+  /**
+   * Reads about {@code maxBytes}, in which a compressed value counts with its full size. A failure
+   * restarts the segment.
+   */
   public CompletableFuture<Slice> readSlice(long maxBytes, boolean needsValues) {
     if (!isPositioned) {
       passLiveFrames = needsValues ? resources.segments.copyLiveFrames(segmentId) : null;
@@ -128,11 +131,12 @@ public final class SegmentScan {
       throws IOException {
     var values = new ArrayList<StoredValue>();
     int startOffset = reader.getOffset();
+    long expansionBytes = 0;
     boolean isLast = false;
     // A replay on a full disk leaves staged values in the log.
     boolean mayBeReplayed = resources.files.getInitialSegmentIds().contains(segmentId);
 
-    while (!isLast && reader.getOffset() - startOffset < maxBytes) {
+    while (!isLast && reader.getOffset() - startOffset + expansionBytes < maxBytes) {
       ByteBuffer payload = reader.nextFrame();
       if (payload == null) {
         // A replay keeps the intact writes of a torn commit.
@@ -150,7 +154,7 @@ public final class SegmentScan {
       } else if (needsValues
           && (isSelectedValue(payload)
               || (mayBeReplayed && payload.get(0) == RecordFormat.STAGED_VALUE))) {
-        addValue(values, payload, reader.getFrameAddress());
+        expansionBytes += addValue(values, payload, reader.getFrameAddress());
       }
     }
     return new Slice(values, Math.max(1, reader.getOffset() - startOffset), isLast, verifiedBytes);
@@ -161,9 +165,10 @@ public final class SegmentScan {
       throws IOException {
     var values = new ArrayList<StoredValue>();
     long byteCount = 0;
+    long expansionBytes = 0;
     int granuleOffset;
     while ((granuleOffset = liveFrames.findLiveGranule(nextOffset)) != LiveFrames.NO_OFFSET
-        && byteCount < maxBytes) {
+        && byteCount + expansionBytes < maxBytes) {
       int previousOffset = reader.getOffset();
       int startOffset = Math.max(previousOffset, liveFrames.getFirstFrameOffset(granuleOffset));
       if (granuleOffset >= runEndOffset) {
@@ -175,7 +180,7 @@ public final class SegmentScan {
           reader.getOffset() < nextOffset && (payload = reader.nextFrame()) != null; ) {
         if (isSelectedValue(payload)
             && Addresses.getOffset(reader.getFrameAddress()) >= granuleOffset) {
-          addValue(values, payload, reader.getFrameAddress());
+          expansionBytes += addValue(values, payload, reader.getFrameAddress());
         }
       }
       byteCount +=
@@ -196,8 +201,11 @@ public final class SegmentScan {
     return lastOffset + Addresses.BLOCK_BYTES;
   }
 
-  /** Omits a value whose dictionary is corrupt, as the reader omits a corrupt frame. */
-  private void addValue(List<StoredValue> values, ByteBuffer payload, long address)
+  /**
+   * Returns the bytes that decompression adds to the value. Omits a value whose dictionary is
+   * corrupt, as the reader omits a corrupt frame.
+   */
+  private int addValue(List<StoredValue> values, ByteBuffer payload, long address)
       throws IOException {
     Frame frame = RecordFormat.decodeFrame(payload);
     if (RecordFormat.isCompressedValue(frame.type())) {
@@ -205,10 +213,12 @@ public final class SegmentScan {
           LogDictionaries.decodeCompressedValue(frame, address, resources.diskDictionaries);
       if (value != null) {
         values.add(new StoredValue(frame.owner(), address, value::decompress));
+        return value.getPlainLength() - value.getBytes().length;
       }
     } else {
       byte[] value = frame.copyBody();
       values.add(new StoredValue(frame.owner(), address, () -> value));
     }
+    return 0;
   }
 }
