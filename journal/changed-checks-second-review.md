@@ -1,6 +1,6 @@
 # Changed checks: the second independent review
 
-A reviewer that wrote none of the code read every test, checker and model that was changed or deleted between e7dc1c75 and 27f01649. It follows [the first review](changed-checks-review.md).
+A reviewer that wrote none of the code read every test, checker and model that was changed or deleted between e7dc1c75 and ba40b0a4. It follows [the first review](changed-checks-review.md).
 All verdicts are model-labelled. It ran only simulator and unit tests, and no real nodes.
 
 ## Two fixes that made things worse
@@ -25,7 +25,7 @@ The new section of a change feed cursor is compatible, by reading the code of 0.
 | Check | Verdict | Reason |
 |---|---|---|
 | `ClientOperationsTest.delaysOnlyWritesBehind…` | **Looser; restored** | The second flush follows the reply by design, but the test allowed it earlier too. It now allows one before the reply. |
-| `ValueCompressionTest` | **A weaker promise** | A node refused every malformed block. Now only a checksum guards the values after a dictionary's first, and a malformed one is acknowledged and read as zeros. That needs a faulty compressor, and [the design](compress-once.md) and the client's README state it. The count of open dictionaries gave way to a test of eviction, which does not check their number. |
+| `ValueCompressionTest` | **A weaker promise** | A node refused every malformed block. Now only a checksum guards the values after a dictionary's first, and a malformed one is acknowledged and read as zeros. That needs a faulty compressor, and [the design](compress-once.md) and the client's README state it. `DirectCommandsTest` now checks the limit of open dictionaries. |
 | `FloorModelTest` | Stricter, then reverted | Its restart delay and its expected failure returned with VE-93. |
 | `FlushSchedulerTest` for `CongestionControlTest` and `WriteBatcherTest` | Sound | The interval and its controller are gone. Deferred requests, silent nodes and congested paths have exact counts. No test models the queueing delay on a path that limits packets any more. |
 | `PullCreditsTest` for `SourceWindowTest` and `UnacknowledgedBytesTest` | Sound | The bound of 8 MiB and the slow link keep their assertions. A slow store no longer shrinks the limit, [by design](starved-node.md), and the slow source takes 4 s instead of 2 s. |
@@ -33,6 +33,7 @@ The new section of a change feed cursor is compatible, by reading the code of 0.
 | `ThrottledTransferTest`, `ProgressTest`, `ExchangeTest`, `UpgradeTest` | Unchanged | They pass. `UpgradeTest` failed until 27f01649 fixed the product. |
 | `HandoffTest`, `OldWriteTest`, `FrameFuzzTest` | Sound | They follow a renamed message. |
 | `SaturatedLoopTest`, `StoppedSourceTest`, `DowntimeTest`, `RunShippingTest`, `ChangeFeedTest`, `ErasedDiskTest`, `LossReports` | Stricter | Expected failures or excuses were removed. The simulated slice follows the server's own function. |
+| `slow_disk_is_never_overdue.py` | Not verified | Its sync delay rose from 100 ms to 2 s. Only the simulator asserts that a node now keeps up at the lower delay. |
 | `WorkingNodeTest` | Sound | Its disk syncs in 2 s instead of 300 ms. A new case asserts that the node keeps up at 300 ms. |
 | `PartitionPullerTest`, `SchedulerTest` | Sound | The first doubles its keys and keeps the ratio. The second follows the new least rate of recovery. |
 | `ClientOverloadTest`, `ClientDirectTest`, `MockCluster` | Sound | Their floods use many hash tags, since one tag now has a limit. A new test has the flood of one tag. |
@@ -41,7 +42,8 @@ The new section of a change feed cursor is compatible, by reading the code of 0.
 | `ExamplesIT` | Sound | The map example is deleted. The indexer uses the node's check of `Host`, which `HttpApiTest` covers only on a node. |
 | `WriteFrameTest`, `ChangeFeedCommandTest`, `ChangeLogTest`, `HealthRulesTest` | Sound | A flag and an option became valid, a cache needs a restart, and an advice changed. |
 | `replica_set.pml` | Sound, by reading | It gains the rule of ME-90, and no property changed. It was not run. |
-| The promise check | Sound | It uses the shared harness, and no rule changed. |
+| The promise check | Sound | It uses the shared harness, and no rule changed. Six of seven fleet values are now compressible, so its disks fill more slowly. |
+| `ReleaseArchiveIT` | Sound | Its two tests of backups moved to another class with their assertions. |
 | All others | Sound | They add cases or follow signatures. |
 
 ## Deleted reproducers
