@@ -75,6 +75,23 @@ class ImportTest {
   }
 
   @Test
+  void keepsASiblingFromAnEarlierImportBesideOneWithoutAWriter() throws IOException {
+    String line =
+        """
+        {"key":"twice","siblings":[{"value":"new","timestamp_ms":2},\
+        {"value":"old","writer":"import-0","sequence":"1","timestamp_ms":1}]}
+        """;
+    Path file = Files.writeString(directory.resolve("twice"), line);
+
+    assertThat(runWeir("import", file.toString())).isZero();
+    assertThat(runWeir("import", file.toString())).isZero();
+
+    assertThat(readSiblings("twice"))
+        .extracting(sibling -> new String(sibling.value(), UTF_8))
+        .containsExactlyInAnyOrder("new", "old");
+  }
+
+  @Test
   void importOfAnExportKeepsTheExpiryTime() throws IOException {
     long startMs = System.currentTimeMillis();
     client

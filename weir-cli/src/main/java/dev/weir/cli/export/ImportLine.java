@@ -1,6 +1,6 @@
 package dev.weir.cli.export;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.weir.server.data.Arguments;
 import dev.weir.server.data.JsonLineParser;
@@ -8,13 +8,17 @@ import dev.weir.server.data.LineBuffer;
 import dev.weir.server.data.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of {@link JsonLines}, as the writes that store it again. */
 record ImportLine(byte[] key, List<Value> values) {
   /** A value without a writer gets one, so that a repeated import adds no sibling. */
   private static final String WRITER_PREFIX = "import-";
+
+  private static final byte[] NO_WRITER = {};
 
   /** {@code expiresAtMs} is {@link Long#MAX_VALUE} if the line has none. */
   record Value(byte[] bytes, byte[] writer, long sequence, long timestampMs, long expiresAtMs) {}
@@ -33,17 +37,36 @@ record ImportLine(byte[] key, List<Value> values) {
         case "siblings" -> {
           values = new ArrayList<>(1);
           while (parser.tryEnterElement()) {
-            values.add(readValue(parser, values.size()));
+            values.add(readValue(parser));
           }
         }
         case "context" -> parser.readBytes();
         default -> throw parser.createFieldError("is not in the format of weir export");
       }
     }
-    return new ImportLine(requireField("key", key), requireField("siblings", values));
+    return new ImportLine(requireField("key", key), assignWriters(requireField("siblings", values)));
   }
 
-  private static Value readValue(JsonLineParser parser, int siblingIndex) throws IOException {
+  /** Skips the writers of an earlier import, because a writer's values replace each other. */
+  private static List<Value> assignWriters(List<Value> values) {
+    Set<String> usedWriters = new HashSet<>();
+    values.forEach(value -> usedWriters.add(new String(value.writer, ISO_8859_1)));
+    int nextIndex = 0;
+    for (int index = 0; index < values.size(); index++) {
+      Value value = values.get(index);
+      if (value.writer == NO_WRITER) {
+        nextIndex = Math.max(nextIndex, index);
+        while (!usedWriters.add(WRITER_PREFIX + nextIndex)) {
+          nextIndex++;
+        }
+        byte[] writer = (WRITER_PREFIX + nextIndex).getBytes(ISO_8859_1);
+        values.set(index, new Value(value.bytes, writer, value.sequence, value.timestampMs, value.expiresAtMs));
+      }
+    }
+    return values;
+  }
+
+  private static Value readValue(JsonLineParser parser) throws IOException {
     byte[] bytes = null;
     byte[] writer = null;
     Long sequence = null;
@@ -62,7 +85,7 @@ record ImportLine(byte[] key, List<Value> values) {
     long writtenAtMs = requireField("timestamp_ms", timestampMs);
     return new Value(
         requireField("value", bytes),
-        writer == null ? (WRITER_PREFIX + siblingIndex).getBytes(US_ASCII) : writer,
+        writer == null ? NO_WRITER : writer,
         writer == null ? writtenAtMs : requireField("sequence", sequence),
         writtenAtMs,
         expiresAtMs == null ? Long.MAX_VALUE : expiresAtMs);
