@@ -308,8 +308,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         () -> {
           if (stream.pollEviction()) {
             context.close();
+          } else {
+            abandonIfRevoked(context, request, stream);
           }
         });
+  }
+
+  /** Ends a batch whose client sends no further line, or never ends its body. */
+  private void abandonIfRevoked(
+      ChannelHandlerContext context, HttpRequest request, BatchWriteStream stream) {
+    try {
+      checkAccessAgain(context, request);
+    } catch (HttpError e) {
+      isKeepAlive = false;
+      stream.abandon(e);
+    }
   }
 
   private static int countHeadBytes(HttpRequest request) {
@@ -642,9 +655,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Each group has its own deadline, and is refused once the password is revoked. */
     @Override
     public CompletableFuture<Void> writeLines(List<BatchWriteRoute.LineWrite> lines) {
-      if (!Objects.requireNonNull(caller).principal().isCurrent()) {
-        checkAccessAgain(context, request);
-      }
+      checkAccessAgain(context, request);
       if (!StaleInputGuard.isInputCurrent(context.channel())) {
         throw HttpError.of(ErrorCode.ERR, ResultCallback.ABANDONED_MESSAGE);
       }
