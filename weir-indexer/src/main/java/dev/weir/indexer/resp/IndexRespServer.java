@@ -30,6 +30,7 @@ public final class IndexRespServer {
   private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final int MAX_LOGIN_BYTES = 4 << 10;
   private static final int LOGIN_TIMEOUT_SECONDS = 10;
+  private static final int REVOCATION_CHECK_SECONDS = 1;
   private static final int OUTPUT_TIMEOUT_SECONDS = 30;
 
   /** Clients that do not read can hold this much. A small reply always passes. */
@@ -77,16 +78,22 @@ public final class IndexRespServer {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      Future<?> timer =
-          context
-              .executor()
-              .scheduleWithFixedDelay(
-                  this::closeIfAnonymous,
-                  LOGIN_TIMEOUT_SECONDS,
-                  LOGIN_TIMEOUT_SECONDS,
-                  TimeUnit.SECONDS);
-      channel.closeFuture().addListener(unused -> timer.cancel(false));
+      startTimer(this::closeIfAnonymous, LOGIN_TIMEOUT_SECONDS);
       channel.read();
+    }
+
+    private void startTimer(Runnable task, int intervalSeconds) {
+      Future<?> timer =
+          channel
+              .eventLoop()
+              .scheduleWithFixedDelay(task, intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(unused -> timer.cancel(false));
+    }
+
+    private void closeIfRevoked() {
+      if (!session.isAuthenticated()) {
+        channel.close();
+      }
     }
 
     private void closeIfAnonymous() {
@@ -140,6 +147,7 @@ public final class IndexRespServer {
         isAdmitted = true;
         admittedCount++;
         anonymousChannels.removeChannel(channel);
+        startTimer(this::closeIfRevoked, REVOCATION_CHECK_SECONDS);
       }
       return true;
     }
