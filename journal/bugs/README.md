@@ -449,6 +449,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [CL-82](CL-82.md) | Long HTTP heads exhaust the heap of a small node | fixed |
 | [CL-83](CL-83.md) | Unfinished HTTP trailers exhaust the heap of a small node | fixed |
 | [CL-84](CL-84.md) | After a pause of 3 s, a busy proxy fails new writes for 100 ms | fixed |
+| [CL-85](CL-85.md) | The end of a page reveals the names of unreadable keys | open; fixed for range reads outside the patterns' prefixes |
 | [TI-1](TI-1.md) | A node that is cooled as far behind falls further behind | fixed |
 | [TI-2](TI-2.md) | Catch-up is held at 512 KiB/s on ordinary slow disks | fixed |
 | [TI-3](TI-3.md) | A formerly slow node can miss the 60 s of convergence | partly fixed |

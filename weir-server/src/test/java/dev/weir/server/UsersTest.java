@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The life cycle of users, and the requests that select keys by a user's patterns. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -59,7 +60,8 @@ class UsersTest {
     directory = temporaryDirectory;
     cluster = new UserCluster(directory);
     cluster.addUser("team", TEAM);
-    cluster.addUser("pager", Map.of("read", List.of("page:*")));
+    // Without a literal prefix, its range reads examine foreign keys too.
+    cluster.addUser("pager", Map.of("read", List.of("?age:*")));
     try (RespTestClient client = cluster.connect(CLIENT)) {
       for (int batch = 0; batch < FOREIGN_KEY_COUNT / 500; batch++) {
         for (int index = 0; index < 500; index++) {
@@ -121,6 +123,66 @@ class UsersTest {
     assertThat(keys).containsOnly("page:{p}1", "page:{p}2");
     if (!firstCommand.contains("CHANGES")) {
       assertThat(cursors).anyMatch(cursor -> cursor.contains("~"));
+    }
+  }
+
+  /** Otherwise a binary search over {@code TO} recovers a foreign key from the ends of pages. */
+  @ParameterizedTest
+  @CsvSource({"ASC", "DESC"})
+  void rangeOfForeignKeysEqualsAnEmptyRange(String order) throws IOException {
+    try (RespTestClient user = cluster.connect("team")) {
+      assertThat(user.call("KV.RANGE", "p", "TO", "foreign:{p}5", "LIMIT", "1", "ORDER", order))
+          .isEqualTo(user.call("KV.RANGE", "p", "TO", "foreign:{p}", "LIMIT", "1", "ORDER", order));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("CL-85: the end of a page depends on the unreadable keys that it examined")
+  void rangeOfForeignKeysEqualsAnEmptyRangeForAPatternWithoutAPrefix() throws IOException {
+    try (RespTestClient user = cluster.connect("pager")) {
+      assertThat(user.call("KV.RANGE", "p", "TO", "foreign:{p}5", "LIMIT", "1"))
+          .isEqualTo(user.call("KV.RANGE", "p", "TO", "foreign:{p}", "LIMIT", "1"));
+    }
+  }
+
+  @Test
+  void rangeReturnsEachKeyOfOverlappingPatternsOnceAndInOrder() throws Exception {
+    cluster.addUser("overlap", Map.of("read", List.of("z:*", "m:{o}1*", "m:*", "a:*2", "e:*")));
+    try (RespTestClient client = cluster.connect(CLIENT);
+        RespTestClient user = cluster.connect("overlap")) {
+      for (String key : "a:{o}1 a:{o}2 b:{o}1 m:{o}0 m:{o}1 m:{o}2 n:{o}1 z:{o}1".split(" ")) {
+        assertThat(client.callForText("KV.PUT", key, "v")).isEqualTo("+OK");
+      }
+      for (int limit : new int[] {1, 2, 4, 100}) {
+        assertThat(readRangeKeys(user, "KV.RANGE o LIMIT " + limit))
+            .containsExactly("a:{o}2", "m:{o}0", "m:{o}1", "m:{o}2", "z:{o}1");
+        assertThat(readRangeKeys(user, "KV.RANGE o TO m:{o}1 ORDER DESC LIMIT " + limit))
+            .containsExactly("m:{o}1", "m:{o}0", "a:{o}2");
+      }
+    }
+  }
+
+  private static List<Object> readRangeKeys(RespTestClient user, String firstCommand)
+      throws IOException {
+    List<Object> keys = new ArrayList<>();
+    for (String command = firstCommand; command != null; ) {
+      List<?> page = user.callForList(command.split(" "));
+      asList(page.get(1)).forEach(entry -> keys.add(asList(entry).get(0)));
+      command = page.get(0) == null ? null : firstCommand + " CURSOR " + page.get(0);
+    }
+    return keys;
+  }
+
+  /** Otherwise a search over {@code PREFIX} recovers the cursor's bytes from the errors. */
+  @Test
+  void rangeRefusesTheEncryptedCursorOfAScan() throws IOException {
+    try (RespTestClient user = cluster.connect("team")) {
+      String cursor = (String) user.callForList("KV.SCAN").get(0);
+      while (!cursor.contains("~")) {
+        cursor = (String) user.callForList("KV.SCAN", "CURSOR", cursor).get(0);
+      }
+      assertThat(user.call("KV.RANGE", "p", "CURSOR", cursor).toString())
+          .contains("belongs to another user or command");
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.core.store;
 
+import java.io.ByteArrayOutputStream;
 import java.util.BitSet;
 
 /**
@@ -65,6 +66,19 @@ public final class Glob {
   /** Returns the pattern's own array, which the caller must not modify. */
   public byte[] getPattern() {
     return pattern;
+  }
+
+  /** Returns the longest prefix that all matching inputs share. */
+  byte[] getLiteralPrefix() {
+    var prefix = new ByteArrayOutputStream();
+    for (var parser = new Parser(pattern); parser.hasInput() && !parser.skipByte('*'); ) {
+      BitSet values = parser.parseElement();
+      if (values.cardinality() != 1) {
+        break;
+      }
+      prefix.write(values.nextSetBit(0));
+    }
+    return prefix.toByteArray();
   }
 
   /**

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.codec.Codec;
 import dev.weir.core.codec.Wire;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The keys that match at least one of several {@link Glob}s. Immutable. */
 public final class KeyPatterns {
@@ -57,6 +61,31 @@ public final class KeyPatterns {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns the parts of {@code range} whose keys start with the literal prefix of a pattern. They
+   * are disjoint and in scan order. {@code range} lies within {@code orderHash}.
+   */
+  public List<KeyRange> narrowRange(KeyRange range, long orderHash) {
+    if (isAll()) {
+      return List.of(range);
+    }
+    List<KeyRange> parts = new ArrayList<>();
+    KeyRange remainder = range;
+    for (byte[] prefix :
+        Stream.of(globs).map(Glob::getLiteralPrefix).sorted(Arrays::compareUnsigned).toList()) {
+      KeyBound upper = KeyBound.abovePrefix(orderHash, prefix);
+      KeyRange part = remainder.raiseLower(new KeyBound(orderHash, prefix)).reduceUpper(upper);
+      if (part.lower().isBelow(part.upper())) {
+        parts.add(part);
+      }
+      remainder = remainder.raiseLower(upper);
+    }
+    if (range.isReversed()) {
+      Collections.reverse(parts);
+    }
+    return parts;
   }
 
   public boolean isEmpty() {

@@ -30,6 +30,16 @@ public final class ReadScope {
   /** It encrypts nothing, so its key is unused. */
   public static final ReadScope ALL = new ReadScope(KeyPatterns.ALL, new byte[CURSOR_KEY_BYTES]);
 
+  /**
+   * Authenticated with the cursor. A range read compares its cursor with bounds that the client
+   * chooses, which would reveal the key in a cursor of another kind.
+   */
+  enum CursorKind {
+    RANGE,
+    SCAN,
+    FEED
+  }
+
   private static final char MARKER = '~';
   private static final char NO_FLAGS = 'E';
   private static final int NONCE_BYTES = 12;
@@ -52,26 +62,26 @@ public final class ReadScope {
   public @Nullable String encodeCursor(RangeResult page) {
     ScanCursor scan = page.scanCursor();
     if (scan != null) {
-      return hideKey(scan.lastKey(), NO_FLAGS, scan.encodeToken());
+      return hideKey(CursorKind.SCAN, scan.lastKey(), NO_FLAGS, scan.encodeToken());
     }
     Key lastKey = page.lastKey();
-    return lastKey == null ? null : hideKey(lastKey, NO_FLAGS, encodeBase64(lastKey.getBytes()));
+    return lastKey == null ? null : hideKey(CursorKind.RANGE, lastKey, NO_FLAGS, encodeBase64(lastKey.getBytes()));
   }
 
   public String encodeCursor(ChangeCursor cursor) {
     String token = cursor.encodeToken();
     ScanCursor scan = cursor.scan();
-    return scan == null ? token : hideKey(scan.lastKey(), token.charAt(0), token);
+    return scan == null ? token : hideKey(CursorKind.FEED, scan.lastKey(), token.charAt(0), token);
   }
 
-  private String hideKey(@Nullable Key key, char flags, String token) {
+  private String hideKey(CursorKind kind, @Nullable Key key, char flags, String token) {
     if (key == null || keys.matches(key.getBytes())) {
       return token;
     }
     var nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     try {
-      byte[] output = createCipher(Cipher.ENCRYPT_MODE, nonce).doFinal(token.getBytes(US_ASCII));
+      byte[] output = createCipher(Cipher.ENCRYPT_MODE, kind, nonce).doFinal(token.getBytes(US_ASCII));
       return String.valueOf(flags)
           + MARKER
           + encodeBase64(
@@ -82,7 +92,7 @@ public final class ReadScope {
   }
 
   /** Returns {@code token} itself unless it is encrypted. Throws {@link RequestException}. */
-  byte[] decryptCursor(byte[] token) {
+  byte[] decryptCursor(CursorKind kind, byte[] token) {
     if (token.length < 2 || token[1] != MARKER) {
       return token;
     }
@@ -91,7 +101,7 @@ public final class ReadScope {
       if (bytes.length < NONCE_BYTES + TAG_BYTES) {
         throw createCursorError(token);
       }
-      return createCipher(Cipher.DECRYPT_MODE, Arrays.copyOf(bytes, NONCE_BYTES))
+      return createCipher(Cipher.DECRYPT_MODE, kind, Arrays.copyOf(bytes, NONCE_BYTES))
           .doFinal(bytes, NONCE_BYTES, bytes.length - NONCE_BYTES);
     } catch (IllegalArgumentException | GeneralSecurityException e) {
       throw createCursorError(token);
@@ -100,12 +110,13 @@ public final class ReadScope {
 
   private static RequestException createCursorError(byte[] token) {
     return new RequestException(
-        "the cursor " + Arguments.quoteArgument(token) + " is damaged, or belongs to another user");
+        "the cursor " + Arguments.quoteArgument(token) + " is damaged, or belongs to another user or command");
   }
 
-  private Cipher createCipher(int mode, byte[] nonce) throws GeneralSecurityException {
+  private Cipher createCipher(int mode, CursorKind kind, byte[] nonce) throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(mode, cursorKey, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+    cipher.updateAAD(kind.name().getBytes(US_ASCII));
     return cipher;
   }
 

@@ -46,7 +46,7 @@ public record ScanArguments(
             : parseOption(
                 "CURSOR",
                 cursor,
-                token -> ScanCursor.parseToken(scope.decryptCursor(token), filter)),
+                token -> ScanCursor.parseToken(scope.decryptCursor(ReadScope.CursorKind.SCAN, token), filter)),
         RangeArguments.parseLimit(limit));
   }
 

@@ -18,8 +18,8 @@ public sealed interface PageQuery permits RangeQuery, ScanQuery {
   /** Returns a slot of the last partition. */
   int getLastSlot();
 
-  /** Returns the range to read in each partition. */
-  KeyRange getPartitionRange();
+  /** Returns the disjoint ranges to read in each partition, in scan order. A scan has one. */
+  List<KeyRange> listPartitionRanges();
 
   /** Returns whether {@code key}, with its live {@code siblings}, belongs in the page. */
   boolean selectsKey(Key key, List<Version> siblings);

@@ -48,6 +48,8 @@ final class RangeOperation {
   private final int suspensionCount;
   private final PageLimit.Counter counter;
   private final List<RangeResult.Entry> entries = new ArrayList<>();
+  private final List<KeyRange> ranges;
+  private int rangeIndex;
   private int partitionIndex;
   private int scanCount;
   private int fullScanCount;
@@ -68,6 +70,7 @@ final class RangeOperation {
     this.timeoutNanos = timeoutNanos;
     partitionIndex = view.getPartitionIndex(query.getStartSlot());
     lastPartitionIndex = view.getPartitionIndex(query.getLastSlot());
+    ranges = query.listPartitionRanges();
     isClockConfirmed = context.stamps().canDetectExpiry();
     time = context.stamps().getReadTime();
     suspensionCount = context.stamps().getSuspensionCount();
@@ -77,12 +80,12 @@ final class RangeOperation {
   }
 
   CompletableFuture<RangeResult> readPage() {
-    return scanAfter(query.getPreviousKey());
+    return ranges.isEmpty() ? finishAt(null) : scanAfter(query.getPreviousKey());
   }
 
   private CompletableFuture<RangeResult> scanAfter(@Nullable Key key) {
     scanCount++;
-    KeyRange range = query.getPartitionRange().startAfter(key);
+    KeyRange range = ranges.get(rangeIndex).startAfter(key);
     // Replicas count keys before they filter them, so a full scan may have filled nothing.
     int liveKeyCount =
         range.filter() != null && fullScanCount > 0
@@ -114,6 +117,9 @@ final class RangeOperation {
     Key lastKey = scan.page().lastKey();
     if (lastKey != null) {
       fullScanCount++;
+    } else if (rangeIndex + 1 < ranges.size()) {
+      rangeIndex++;
+      return counter.isFull() ? finishAt(entries.get(entries.size() - 1).key()) : scanAfter(null);
     } else if (partitionIndex == lastPartitionIndex) {
       return CompletableFuture.completedFuture(new RangeResult(entries, null, null));
     } else {

@@ -36,9 +36,10 @@ public record RangeQuery(Key tagKey, KeyRange range, int maxKeyCount, KeyPattern
     return tagKey.getSlot();
   }
 
+  /** Whether a page ends early shows which keys were examined, so it skips unreadable prefixes. */
   @Override
-  public KeyRange getPartitionRange() {
-    return range.withTagKey(tagKey);
+  public List<KeyRange> listPartitionRanges() {
+    return readableKeys.narrowRange(range.withTagKey(tagKey), tagKey.getOrderHash());
   }
 
   /** Two tags can have one order hash. */

@@ -31,7 +31,11 @@ public record ScanQuery(ScanFilter filter, @Nullable ScanCursor cursor, int maxK
   }
 
   @Override
-  public KeyRange getPartitionRange() {
+  public List<KeyRange> listPartitionRanges() {
+    return List.of(getPartitionRange());
+  }
+
+  KeyRange getPartitionRange() {
     return KeyRange.ALL.withFilter(filter);
   }
 
