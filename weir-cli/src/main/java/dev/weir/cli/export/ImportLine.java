@@ -44,7 +44,8 @@ record ImportLine(byte[] key, List<Value> values) {
         default -> throw parser.createFieldError("is not in the format of weir export");
       }
     }
-    return new ImportLine(requireField("key", key), assignWriters(requireField("siblings", values)));
+    return new ImportLine(
+        requireField("key", key), assignWriters(requireField("siblings", values)));
   }
 
   /** Skips the writers of an earlier import, because a writer's values replace each other. */
@@ -60,7 +61,9 @@ record ImportLine(byte[] key, List<Value> values) {
           nextIndex++;
         }
         byte[] writer = (WRITER_PREFIX + nextIndex).getBytes(ISO_8859_1);
-        values.set(index, new Value(value.bytes, writer, value.sequence, value.timestampMs, value.expiresAtMs));
+        values.set(
+            index,
+            new Value(value.bytes, writer, value.sequence, value.timestampMs, value.expiresAtMs));
       }
     }
     return values;

@@ -22,7 +22,9 @@ public record ChangeArguments(byte[] cursor, ScanArguments selection, byte @Null
             : ScanArguments.parseOption(
                 "the cursor",
                 cursor,
-                token -> ChangeCursor.parseToken(scope.decryptCursor(ReadScope.CursorKind.FEED, token), scan.filter()));
+                token ->
+                    ChangeCursor.parseToken(
+                        scope.decryptCursor(ReadScope.CursorKind.FEED, token), scan.filter()));
     return new ChangeQuery(
         scan.filter(), parsed, startsWithScan, scan.maxKeyCount(), parseBlockMs(block));
   }

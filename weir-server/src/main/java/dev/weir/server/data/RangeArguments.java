@@ -39,7 +39,9 @@ public record RangeArguments(
         tagKey,
         cursor == null
             ? range
-            : range.startAfter(parseCursor(scope.decryptCursor(ReadScope.CursorKind.RANGE, cursor), cursor, range)),
+            : range.startAfter(
+                parseCursor(
+                    scope.decryptCursor(ReadScope.CursorKind.RANGE, cursor), cursor, range)),
         parseLimit(limit),
         scope.getKeys());
   }

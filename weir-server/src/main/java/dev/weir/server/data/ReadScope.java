@@ -65,7 +65,9 @@ public final class ReadScope {
       return hideKey(CursorKind.SCAN, scan.lastKey(), NO_FLAGS, scan.encodeToken());
     }
     Key lastKey = page.lastKey();
-    return lastKey == null ? null : hideKey(CursorKind.RANGE, lastKey, NO_FLAGS, encodeBase64(lastKey.getBytes()));
+    return lastKey == null
+        ? null
+        : hideKey(CursorKind.RANGE, lastKey, NO_FLAGS, encodeBase64(lastKey.getBytes()));
   }
 
   public String encodeCursor(ChangeCursor cursor) {
@@ -81,7 +83,8 @@ public final class ReadScope {
     var nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     try {
-      byte[] output = createCipher(Cipher.ENCRYPT_MODE, kind, nonce).doFinal(token.getBytes(US_ASCII));
+      byte[] output =
+          createCipher(Cipher.ENCRYPT_MODE, kind, nonce).doFinal(token.getBytes(US_ASCII));
       return String.valueOf(flags)
           + MARKER
           + encodeBase64(
@@ -110,10 +113,13 @@ public final class ReadScope {
 
   private static RequestException createCursorError(byte[] token) {
     return new RequestException(
-        "the cursor " + Arguments.quoteArgument(token) + " is damaged, or belongs to another user or command");
+        "the cursor "
+            + Arguments.quoteArgument(token)
+            + " is damaged, or belongs to another user or command");
   }
 
-  private Cipher createCipher(int mode, CursorKind kind, byte[] nonce) throws GeneralSecurityException {
+  private Cipher createCipher(int mode, CursorKind kind, byte[] nonce)
+      throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(mode, cursorKey, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
     cipher.updateAAD(kind.name().getBytes(US_ASCII));

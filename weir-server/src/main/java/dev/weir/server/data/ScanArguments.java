@@ -46,7 +46,9 @@ public record ScanArguments(
             : parseOption(
                 "CURSOR",
                 cursor,
-                token -> ScanCursor.parseToken(scope.decryptCursor(ReadScope.CursorKind.SCAN, token), filter)),
+                token ->
+                    ScanCursor.parseToken(
+                        scope.decryptCursor(ReadScope.CursorKind.SCAN, token), filter)),
         RangeArguments.parseLimit(limit));
   }
 
