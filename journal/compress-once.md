@@ -1,6 +1,6 @@
 # Keeping a client's compressed value
 
-This entry continues [value-compression.md](value-compression.md). **The event loop is 12 to 15% cheaper at the fleet's rate, a whole node 7 to 11%, and the CPU targets remain missed.** History is still compressed twice, because runs keep their blocks.
+This entry continues [value-compression.md](value-compression.md). **Without a check on arrival, the event loop was 12 to 15% cheaper at the fleet's rate, and a whole node 7 to 11%. That gave wrong answers, so [the check is back](#the-check-on-arrival), and the CPU gain is gone.** History is still compressed twice, because runs keep their blocks.
 
 ## Problem
 
@@ -43,6 +43,14 @@ In the first row, the control was also repairing more of what it had missed in i
 Runs had 75 and 79 MB in that pair, and 87 and 76 in the next, depending on the time of the last flush. Their format is unchanged. Client bytes were 8.7 MB/s in both.
 
 Two further runs read all their keys back: 266,613 after continuous full repair, and 213,245 after all three nodes were killed.
+
+## The check on arrival
+
+The design above trusted the client. An independent test then stored different values under one hash ([VE-98](bugs/VE-98.md)), and a review objected to an acknowledged value that reads as zeros.
+Both need a faulty or hostile client, and affect only keys that it may write. But a malformed frame must get an error, so a node now decompresses and hashes every value before it accepts the frame.
+
+That build has not been measured. By the figures above, the loop is back at its earlier cost, and the flush's second decompression adds 1.5 to 2 µs per copy. The smaller log and the larger cache remain.
+The 16-bit checksum is now redundant. One untried design would keep the gain: only some replicas verify a value, and an acknowledgement needs one of them.
 
 ## What remains
 

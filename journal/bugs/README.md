@@ -154,7 +154,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [VE-93](VE-93.md) | A saved context of 0.2.0 can let a replaced restart return | open |
 | [VE-94](VE-94.md) | Quorum reads fail for 5 s when two nodes rejoin after a reboot under slow wall clocks | open |
 | [VE-97](VE-97.md) | A sequence check runs with the stamp of a stopped clock | fixed |
-| [VE-98](VE-98.md) | Replicas keep different values that a client sent with one hash | open |
+| [VE-98](VE-98.md) | Replicas keep different values that a client sent with one hash | fixed |
 | [BK-1](BK-1.md) | A backup that overlaps a collection cannot be restored | fixed |
 | [BK-2](BK-2.md) | The upgrade from 0.1.0 destroys a restarted sequence | fixed |
 | [BK-3](BK-3.md) | Raising the grace period in the upgrade destroys values with a TTL | fixed |

@@ -1,6 +1,6 @@
 # VE-98: Replicas keep different values that a client sent with one hash
 
-Status: open
+Status: fixed
 
 **Found by** [an independent test](../testers-compression-and-hosts.md) with a client of its own. [The design](../compress-once.md) had foreseen it.
 
@@ -8,9 +8,9 @@ Status: open
 `repair verify` reported agreement. An erased node copied one of the values. No node stopped, and no other key changed, also when the lengths differed.
 As a control, one value with a wrong hash was the same on all replicas. A later write with the same hash replaced an earlier value on all of them.
 
-**Cause.** A dot's digest comes from the client's hash, and repair compares dots. A node verifies only the first value of each dictionary.
+**Cause.** A dot's digest comes from the client's hash, and repair compares dots. A node verified only the first value of each dictionary.
 
-**Why it is not fixed.**
+**Fix.** A node verifies each value on arrival, despite the cost. The same change ends a second wrong answer: a block that did not decompress was acknowledged, and read as zeros.
 
 | Option | Objection |
 |---|---|
@@ -18,4 +18,4 @@ As a control, one value with a wrong hash was the same on all replicas. A later 
 | Verify on decompression, and read a mismatch as zeros | A replica with the true value, or with another length, still differs. A client with a wrong hash function would lose its values. |
 | Verify on decompression, and treat a mismatch as corruption | Any client could raise `DISK_ERROR` and start catch-ups. |
 
-**Test.** `ForgedValueTest.replicasStoreNoDifferentValuesUnderOneHash` is expected to fail.
+**Test.** `ForgedValueTest.nodeRefusesTheValueAndStoresNothing`. Before the fix, that class showed each of the three forged values being stored.

@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.weir.protocol.Reply;
 import dev.weir.protocol.Request;
 import dev.weir.protocol.RequestDecoder;
 import dev.weir.protocol.direct.DirectTime;
 import dev.weir.protocol.direct.FrameRecord;
 import dev.weir.protocol.direct.Recipients;
-import dev.weir.protocol.direct.ReplicaAck;
 import dev.weir.protocol.direct.ValueCompressor;
 import dev.weir.protocol.direct.WriteFrame;
 import dev.weir.protocol.direct.WriteFrameEncoder;
-import dev.weir.protocol.direct.WriteFrameReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -24,12 +21,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compressed values whose checksum is valid, and whose hash, length or block is wrong. */
 class ForgedValueTest extends SharedCluster {
@@ -97,8 +91,8 @@ class ForgedValueTest extends SharedCluster {
         new Recipients(Recipients.NO_FALLBACK, nodeHashes));
   }
 
-  /** The frame starts with an intact value, because a node verifies a dictionary's first value. */
-  private boolean tryStoreRecord(int nodeIndex, FrameRecord record, byte[] bytes) throws Exception {
+  /** The frame starts with an intact value, so that the dictionary has been used before. */
+  private String sendRecord(int nodeIndex, FrameRecord record, byte[] bytes) throws Exception {
     ByteBuf command = Unpooled.buffer();
     var encoder = new WriteFrameEncoder();
     encoder.startFrame(command);
@@ -108,11 +102,7 @@ class ForgedValueTest extends SharedCluster {
     byte[] frame = ((Request.Command) new RequestDecoder().decode(command)).arguments()[1];
     try (RespTestClient node = cluster.connect(nodeIndex)) {
       node.call("DIRECT.DICTIONARY", new String(compressor.getDictionary(), ISO_8859_1));
-      String reply = node.callForText("DIRECT.WRITE", new String(frame, ISO_8859_1));
-      return !reply.startsWith("-")
-          && WriteFrameReply.decodeResults(reply.getBytes(ISO_8859_1), 2)[1]
-              instanceof Reply.Int ack
-          && ack.value() != ReplicaAck.NONE;
+      return node.callForText("DIRECT.WRITE", new String(frame, ISO_8859_1));
     }
   }
 
@@ -128,7 +118,7 @@ class ForgedValueTest extends SharedCluster {
 
   @ParameterizedTest
   @ValueSource(strings = {"hash", "length", "block"})
-  void repairSpreadsOneValueAndHarmsNoOtherKey(String wrongField) throws Exception {
+  void nodeRefusesTheValueAndStoresNothing(String wrongField) throws Exception {
     int plainLength = wrongField.equals("length") ? 2 * VALUE_BYTES : VALUE_BYTES;
     byte[] bytes = compressValue(1);
     if (wrongField.equals("block")) {
@@ -136,37 +126,9 @@ class ForgedValueTest extends SharedCluster {
     }
     forgeHeader(bytes, plainLength);
 
-    TestSupport.waitUntil(
-        "node 0 stores the value",
-        () -> tryStoreRecord(0, createRecord(wrongField, plainLength), bytes));
+    String reply = sendRecord(0, createRecord(wrongField, plainLength), bytes);
 
-    for (String key : List.of(wrongField, "intact")) {
-      TestSupport.waitUntil(
-          "all replicas have " + key, () -> readCopies(key).stream().noneMatch(List::isEmpty));
-    }
-    String expectedValue = wrongField.equals("hash") ? createValue(1) : "\0".repeat(plainLength);
-    assertThat(readCopies(wrongField)).containsOnly(List.of(expectedValue));
-    assertThat(readCopies("intact")).containsOnly(List.of(createValue(0)));
-  }
-
-  @Test
-  @ExpectedToFail("VE-98: the digest of a dot comes from the client's hash, which no node verifies")
-  void replicasStoreNoDifferentValuesUnderOneHash() throws Exception {
-    var attemptCount = new AtomicInteger();
-
-    // Copies with one stamp. A node refuses a stamp that is old, so each attempt has a new key.
-    TestSupport.waitUntil(
-        "all replicas store their values",
-        () -> {
-          FrameRecord record = createRecord("key" + attemptCount.incrementAndGet(), VALUE_BYTES);
-          boolean isStored = true;
-          for (int index = 0; index < REPLICA_COUNT; index++) {
-            isStored &=
-                tryStoreRecord(index, record, forgeHeader(compressValue(index), VALUE_BYTES));
-          }
-          return isStored;
-        });
-
-    assertThat(readCopies("key" + attemptCount.get()).stream().distinct()).hasSize(1);
+    assertThat(reply).startsWith("-ERR").contains("is invalid").doesNotContain("checksum");
+    assertThat(readCopies(wrongField)).containsOnly(List.of());
   }
 }

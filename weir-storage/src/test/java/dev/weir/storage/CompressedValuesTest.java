@@ -4,7 +4,6 @@ import static dev.weir.storage.StoreFixture.getKey;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.store.ApplyResult;
 import dev.weir.core.store.LogPosition;
 import dev.weir.core.version.Key;
 import dev.weir.core.version.KeyState;
@@ -16,9 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -225,27 +222,5 @@ class CompressedValuesTest extends StoreTestBase {
     assertThat(fixture.getStatus().corruptionCount()).isPositive();
     fixture.verifyKeys(0, 1, CompressedValuesTest::createPut); // It precedes the dictionary.
     fixture.verifyKeys(100, 101, StoreTestBase::createFirstPut);
-  }
-
-  @Test
-  void malformedBlockReadsAsZerosAndHarmsNoOtherKey() throws IOException {
-    fixture.writeKeysInBursts(1, 50, 50, CompressedValuesTest::createPut);
-    KeyState malformed =
-        replacePayload(
-            createPut(0),
-            value -> {
-              byte[] bytes = new byte[100];
-              Arrays.fill(bytes, (byte) -1);
-              return new CompressedValue(value.getDictionary(), bytes, value.getPlainLength());
-            });
-
-    assertThat(fixture.apply(KEY, malformed)).isEqualTo(ApplyResult.DURABLE);
-    fixture.restartAfterPowerLoss();
-
-    var read = new CompletableFuture<KeyState>();
-    fixture.loop.execute(() -> fixture.store.read(0, KEY, read::complete));
-    assertThat(fixture.loop.await(read).versions().get(0).value()).isEqualTo(new byte[1_000]);
-    fixture.verifyKeys(1, 50, CompressedValuesTest::createPut);
-    assertThat(fixture.getStatus().corruptionCount()).isZero();
   }
 }

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value in the form in which a client has sent it. A node logs that form, and decompresses it
- * only when it needs the value (journal/compress-once.md). Not thread-safe.
+ * A value in the form in which a client has sent it. A node logs and caches that form
+ * (journal/compress-once.md). Not thread-safe.
  *
  * <pre>
  * bytes = checksum:u16 valueHash:i64 block
@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * value's length and the dictionary, so a node refuses bytes that have changed since the client
  * compressed them.
  *
- * <p>Invariant: any bytes stand for exactly one value of {@link #getPlainLength}, on every node. If
- * the block does not decompress to that length, the value consists of zeros.
+ * <p>Invariant: a node stores only bytes that have passed {@link #verifyBytes}.
  */
 public final class CompressedValue {
   static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -58,21 +57,16 @@ public final class CompressedValue {
   }
 
   /**
-   * Verifies the checksum. The first value of a dictionary is also decompressed, so that a client
-   * with a faulty compressor gets errors.
+   * Verifies the checksum, and that the block gives a value with the stated length and hash.
    *
-   * @throws IllegalArgumentException if either fails
+   * @throws IllegalArgumentException if it does not
    */
   void verifyBytes() {
     if (ByteBuffer.wrap(bytes).getShort(0) != computeChecksum(bytes, plainLength, dictionary)) {
       throw new IllegalArgumentException("its checksum is wrong, or of another dictionary");
     }
-    if (!dictionary.hasVerifiedValue) {
-      plainValue = ValueDecompressor.decompressBlock(dictionary, bytes, plainLength);
-      if (HASHER.hashBytesToLong(plainValue) != getValueHash()) {
-        throw new IllegalArgumentException("its hash is wrong");
-      }
-      dictionary.hasVerifiedValue = true;
+    if (HASHER.hashBytesToLong(decompress()) != getValueHash()) {
+      throw new IllegalArgumentException("its hash is wrong");
     }
   }
 
@@ -89,7 +83,7 @@ public final class CompressedValue {
     return plainLength;
   }
 
-  /** Returns the XXH3 hash of the value, as the client has computed it. */
+  /** Returns the XXH3 hash of the value. */
   public long getValueHash() {
     return ByteBuffer.wrap(bytes).getLong(Short.BYTES);
   }
@@ -97,11 +91,7 @@ public final class CompressedValue {
   /** Returns the same array in every call. */
   public byte[] decompress() {
     if (plainValue == null) {
-      try {
-        plainValue = ValueDecompressor.decompressBlock(dictionary, bytes, plainLength);
-      } catch (IllegalArgumentException malformedBlock) {
-        plainValue = new byte[plainLength];
-      }
+      plainValue = ValueDecompressor.decompressBlock(dictionary, bytes, plainLength);
     }
     return plainValue;
   }

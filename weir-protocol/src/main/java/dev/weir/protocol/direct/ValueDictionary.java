@@ -47,9 +47,6 @@ public final class ValueDictionary {
   private final long hash;
   private volatile @Nullable Tables tables;
 
-  /** Only for the thread that decodes the frames of this dictionary's connection. */
-  boolean hasVerifiedValue;
-
   /** Keeps {@code bytes}, which a {@link ValueCompressor} or {@link #parseBytes} has accepted. */
   public ValueDictionary(byte[] bytes) {
     this.bytes = bytes;

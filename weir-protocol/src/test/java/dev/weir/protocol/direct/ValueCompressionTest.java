@@ -135,7 +135,7 @@ class ValueCompressionTest {
   }
 
   @Test
-  void malformedBlockWithAValidChecksumIsRefusedFirstAndLaterIsAValueOfItsLength() {
+  void malformedBlockWithAValidChecksumIsRefusedAlsoAfterAnIntactValue() {
     byte[] report = createReport("speed");
     byte[] compressed = compressor.compressValue(report);
     byte[] malformed = Arrays.copyOf(compressed, compressed.length - 1);
@@ -144,15 +144,7 @@ class ValueCompressionTest {
 
     assertThatIllegalArgumentException().isThrownBy(value::verifyBytes);
     new CompressedValue(dictionary, compressed, report.length).verifyBytes();
-    value.verifyBytes();
-
-    assertThat(value.decompress()).isEqualTo(new byte[report.length]);
-    for (int trial = 0; trial < 30_000; trial++) {
-      byte[] changed = compressed.clone();
-      changed[random.nextInt(changed.length)] = (byte) random.nextInt();
-      assertThat(new CompressedValue(dictionary, changed, report.length).decompress())
-          .hasSameSizeAs(report);
-    }
+    assertThatIllegalArgumentException().isThrownBy(value::verifyBytes);
   }
 
   @Test
