@@ -150,7 +150,7 @@ class UsersTest {
     cluster.addUser("overlap", Map.of("read", List.of("z:*", "m:{o}1*", "m:*", "a:*2", "e:*")));
     try (RespTestClient client = cluster.connect(CLIENT);
         RespTestClient user = cluster.connect("overlap")) {
-      for (String key : "a:{o}1 a:{o}2 b:{o}1 m:{o}0 m:{o}1 m:{o}2 n:{o}1 z:{o}1".split(" ")) {
+      for (String key : "a:{o}1 a:{o}2 b:{o}1 m:{o}0 m:{o}1 m:{o}2 n:{o}1 z:{o}1".split(" ", -1)) {
         assertThat(client.callForText("KV.PUT", key, "v")).isEqualTo("+OK");
       }
       for (int limit : new int[] {1, 2, 4, 100}) {
