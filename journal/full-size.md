@@ -180,8 +180,84 @@ Sharded clients had a p99 of 14, 17, 23, 46 and 91 ms at 1, 1.5, 2, 3 and 4 time
 
 The question: which flush policy gives a client that talks to all 120 nodes the lowest tail, over a real network whose packets are expensive, and when it loses half of its CPU time?
 Loopback cannot answer it. The smallest cluster that can has 120 lightly loaded node processes on 24 machines, and 4 generators of 4 cores that each run every variant.
+[flush-window.md](flush-window.md#on-separate-machines) has the results.
 
 ## After shared packets, starved nodes and compressed logs
 
 The questions for 120 machines: does a node at half speed now catch up, how long does a zone's reboot take, and what tail do default clients and proxied stock clients have beside a valid floor?
 The question for 30 hosts of 8 cores, with one process each: what limits 2 million writes/s through the triple fault? One machine has too few cores for either.
+
+**A node at half speed now keeps within about 20 s of its peers, and default clients miss promise 4 by 2 ms. Proxied stock clients miss it by far, and so does a zone's reboot miss its target.**
+No run that was checked lost a write or gave a wrong answer.
+
+### Method
+
+Two sets of 120 servers and 20 generators were like those above. The first ran cb616659 with `fault:sharded`, `fault:default`, `fault:proxy` and `reboot:sharded`. The second ran 27209d86 with `fault:default` and `fault:proxy`.
+**Each case is one run, and 0.4.1 did not run beside them.** The first run of each set began 50 s after its JVMs started. The median server lost 0.02 cores to steal time and the worst 1.2, so these machines were quieter than the earlier ones.
+Both builds accepted compressed values without [the check on arrival](compress-once.md#the-check-on-arrival), which makes their event loops 12 to 15% cheaper than that of later builds.
+
+**A failure of the benchmark.** In the first set, the default and proxy runs gave no latencies, and one sharded generator gave none. The convergence check had no deadline, and a starved node answered it slowly, so the generators were ended first.
+The unsharded floor probe was ended too, because it took 7 s to connect. The check now has a deadline, and the probe more time. Three runs of 20 generators each were wasted, because nobody looked at the first one's results while the others ran.
+
+The floor was a p50 of 6.6 and a p99 of 23.8 ms with sharded clients on the first set (10.6 on quiet generators). Unsharded, on the second set, it was 14.2 and 81.1 ms (22.0).
+
+### Requests
+
+| In the fault | Sharded (19 generators) | Default | Proxied stock clients | Sharded, a zone down |
+|---|---|---|---|---|
+| All generators: write p50; p99, ms | 6.3; **22.0** | 17.3; **51.7** | 33.5; **705** | 7.8; 46.3 |
+| That p99 before the fault | 18.0 | 43.5 | Missed: 97.8% accepted | 15.0 |
+| That p99 while healing | 28.5 | 46.1 | 1,704 | 75.3 |
+| That p99 in the first 15 s | 64 | 498 | Missed: 73.9% accepted | 37 |
+| Quiet generators (their number): write p50; p99 | 6.2; **17.2** (18) | 17.0; **51.2** (17) | 30.2; **116** (15) | 7.8; 46.3 (20) |
+| Their read p99 | 21.1 | **121** | 125 | **1,868** |
+| Accepted, % | 99.999 | 99.999 | 99.647 | 99.999 |
+| Slowest result of the whole run, ms | 699 | 1,968 | **8,268** | 1,929 |
+| Server CPU per write, µs: before; in the fault | 148; 187 | 157; 193 | 154; 197 | 140; 136 |
+| Generator CPU per write, µs | 46 | 52 | 24, and 49 in the proxy | 52 |
+| Client bytes per write | 941 | 940 | Not counted | 929 |
+
+### Healing
+
+Seconds until a node had all earlier writes, by its own metric. The limit is about 0.5 s for the triple fault.
+
+| Case | Half | 90% | Last | Last hint delivered |
+|---|---|---|---|---|
+| Triple fault, sharded | 2 | 8 | 12 | Over 115 |
+| Default, both sets | 2; 2 | 11; 10 | 18; 17 | Over 115; 91 |
+| Proxy, both sets | 2; 2 | 6; 5 | 21; 13 | Over 115; 8 |
+| A zone reboots after 60 s | 30 | 51 | **64** | 105 |
+
+The independent check agrees only in part. With sharded clients it confirmed all copies of 19 generators, and last saw one behind at 6 s. With default and proxied clients it last saw one behind at 4 and 1 s,
+but **reports a failure, because 97,280 and 17,389 of about 100 million copies stayed unreadable**. The first were on a starved node, and the others got `UNAVAILABLE`. After the reboot it still saw copies behind at its limit of 35 s.
+
+### Machines
+
+Percent of one core on the median machine.
+
+| Server, 2 cores | Sharded, fault | Default, fault | After the reboot (90th percentile) |
+|---|---|---|---|
+| Event loop (of which kernel) | 29 (7) | 30 (6) | 39 (44) |
+| Log thread | 7 | 6 | 5 (6) |
+| Scans and other storage threads | 17 | 20 | 35 (46) |
+| Compilers and collector | 6 | 6 | 13 (79) |
+| Network: tunnels and kernel outside Weir | 40 | 40 | 44 (50) |
+| Steal time | 3 | 3 | 9 (13) |
+| Idle | 94 | 92 | 43 |
+| The loop waits for a core | 12 | 12 | 33 (36) |
+| Socket writes/s; syncs/s | 1,567; 448 | 1,703; 308 | 1,521; 318 |
+| **Generator, 4 cores:** its process; the network | 92; 95 | 102; 100 | 100; 76 |
+
+### Why the last ones were last
+
+1. **A starved node stays starved.** `n13` lost about a core for most of ten minutes. It took almost no live copies, pulled 2.3 MB/s, and stayed 10 to 20 s behind, which is the healing time of all three runs of that set.
+   Its loop and its storage threads each used a third of a core for that, so a pulled copy cost it about 60 µs, and not a quarter of a live one. It accepted no hints meanwhile, which is why a few hundred outlasted the data.
+2. **Default clients send a third fewer packets to a server** (1,700 socket writes a second instead of 2,600), but the network's CPU time fell only from 45 to 40%. It is no longer proportional to the packets.
+   The fault adds 8 ms to their p99, and steal time on the generator hardly any. No generator lost more than 12% in this run, so the fall from 148 ms is not the design's gain alone.
+3. **Their batch reads got worse,** from 78 to 121 ms. They now wait for a whole round of flushes.
+4. **The proxy is too expensive.** It takes a whole core for 20,000 writes/s, and the generator, the proxy and the tunnels together take 2.4 of the 4 cores. The four generators that lost over a fifth of their CPU time collapsed.
+   A cold proxy accepted three quarters of the first 15 s.
+5. **With a zone down, reads have a p99 of 1.9 s** (251 ms on the earlier machines), and 3,145 requests timed out. `n36` was starved for 38 of those 60 s, and every read of its keys needed it.
+   A starved node puts recovery first even if no other replica can answer, which is the likely cause, and is untested.
+6. **Rebooted nodes still compile,** for two thirds of a core, and received 8 to 9 MB/s. A 2-core machine has no other node to share the compiled code with.
+7. The longer commit interval for default clients cut the syncs from 427 to 308 a second, and the loop from 36 to 30% together with the compressed log. Their separate effects were not measured.

@@ -469,6 +469,9 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-17](TI-17.md) | A Java client that is short of CPU time fails requests late | partly fixed |
 | [TI-18](TI-18.md) | Overloaded `KV.LOCALSEQ` requests all time out, so a convergence check misses its limit | fixed |
 | [TI-19](TI-19.md) | Plain RESP clients miss promise 4 in the promise check, which 0.4.0 passes | fixed |
+| [TI-20](TI-20.md) | Proxied stock clients miss promises 4 and 5 on 120 machines | open |
+| [TI-21](TI-21.md) | Reads time out beside a starved node while a zone is down | open |
+| [TI-22](TI-22.md) | Tripling a cluster on saturated cores fails a few writes | open |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
