@@ -52,3 +52,13 @@ A script looked up every test that [the list](deleted-reproducers.md) names. One
 
 Ten random rows were compared with their records: BK-13, BK-38, BK-53, CL-12, CL-15, FE-4, ME-9, ME-70, ST-6 and VE-20. Nine record that the named tests failed without the fix.
 The test in ME-9's row failed only on the first version of the fix. The one that failed without it became `twoNodesThatMoveTogetherLoseNothing`, which accepts data loss, because [ME-4](bugs/ME-4.md) later required that flag. The row now says so.
+
+## Later changes
+
+These were checked by an engineer who did not write them, except for the last.
+
+| Change | Verdict |
+|---|---|
+| The promise check's values are compressible, except for every seventh. | As strict. Each value still has 256 bytes that depend on its sequence, and is compared whole. |
+| The paging user of `UsersTest` has the pattern `?age:*`. | As strict. With a literal prefix, a page would no longer end at a foreign key. The assertions are unchanged. |
+| `ForgedValueTest` and `ValueCompressionTest` expect a refusal, and `CompressedValuesTest` has no malformed block. | Not reviewed independently. They asserted the zeros of VE-98, which a node no longer stores. |

@@ -261,3 +261,24 @@ Percent of one core on the median machine.
    A starved node puts recovery first even if no other replica can answer, which is the likely cause, and is untested.
 6. **Rebooted nodes still compile,** for two thirds of a core, and received 8 to 9 MB/s. A 2-core machine has no other node to share the compiled code with.
 7. The longer commit interval for default clients cut the syncs from 427 to 308 a second, and the loop from 36 to 30% together with the compressed log. Their separate effects were not measured.
+
+### Five times the fleet on 30 hosts
+
+At 20f4148d, which verifies each value, 30 hosts of 8 cores each ran four nodes in one process. Twenty sharded generators of 8 cores offered 2 million writes/s and 200,000 reads/s, from 50 s after the JVMs' start.
+The triple fault made a whole host's disk slow. This is one run, without a floor. **It accepted 78% of the writes in the fault, against a target of 99.99%, and no host healed.** The read-back of 3.7 million keys and all reads were right.
+
+| Median host | First 15 s | Healthy | Fault | Healing |
+|---|---|---|---|---|
+| Writes accepted, % | 81.3 | 88.7 | 77.7 | 63.9 |
+| Write p50, ms | 122 | 120 | 291 | 651 |
+| Server CPU per accepted write, µs | 86 | 90 | 106 | 124 |
+| Four event loops: running; waiting for a core, % of a core | 238; 71 | 283; 86 | 281; 94 | 284; 86 |
+| Storage threads | 115 | 206 | 219 | 185 |
+| Compilers; collector | 84; 6 | 14; 18 | 13; 24 | 13; 25 |
+| Network; steal time; idle | 107; 16; 203 | 114; 20; 125 | 114; 18; 118 | 118; 16; 126 |
+| Disk writes, MB/s | 263 | 214 | 191 | 190 |
+| Hint writes/s; peer frames/s | 4,100; 5,800 | 9,800; 11,500 | 9,100; 21,300 | 22,000; 43,200 |
+
+- **The loops are the limit.** Each ran or waited for a core over 90% of the time, at 16 µs per copy, while more than a core stayed idle. On one machine the same layout took this rate at 11 to 12 µs ([shared-process.md](shared-process.md)), before the log kept compressed values and nodes had flows.
+- **The overload feeds itself.** Peer frames rose sevenfold and repair's traffic from 3 to 49 MB/s, so the accepted share kept falling after the faults had ended. Overload still moves work to hints and pulls, which cost these nodes more than live copies.
+- The run began overloaded, with cold JVMs. It does not show whether warm nodes would hold the rate, or which lower rate holds. The next one should raise the rate in steps, and try five or six loops for each host.

@@ -8,7 +8,7 @@ The tester wrote none of the code. It read it, and then ran real nodes with the 
 With 3, 2 and 2 nodes, the control, the voters were spread. Only three hosts of which two have one node cannot place 5 voters with at most 2 on each, so such a cluster now has 3 voters.
 `MetadataLogTest.electsALeaderAfterTheLossOfAHostWithThreeNodes` fails without that.
 
-**Replicas keep different values that a client sent with one hash.** That is [VE-98](bugs/VE-98.md), and it is open.
+**Replicas keep different values that a client sent with one hash.** That is [VE-98](bugs/VE-98.md), which has since been fixed.
 
 **The promise check never sent a compressed value,** because its values were random or short. Six of seven open-loop values now compress, and the nodes' logs then had dictionaries in 239 files.
 

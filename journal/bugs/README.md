@@ -472,6 +472,7 @@ Each file says who found the bug, how it showed, its cause, its fix, its tests a
 | [TI-20](TI-20.md) | Proxied stock clients miss promises 4 and 5 on 120 machines | open |
 | [TI-21](TI-21.md) | Reads time out beside a starved node while a zone is down | open |
 | [TI-22](TI-22.md) | Tripling a cluster on saturated cores fails a few writes | open |
+| [TI-23](TI-23.md) | A lasting overload moves work to hints and repair | open |
 | [CK-1](CK-1.md) | Nineteen simulation seeds failed on 0.2.0, and most were never traced | partly fixed |
 | [CK-2](CK-2.md) | Fifteen tests, oracle rules and verdicts were loosened or had exemptions | partly fixed |
 | [CK-3](CK-3.md) | The checks did not reach the key limits, `KV.MGET`, HTTP or a rolling upgrade | partly fixed |
