@@ -1,6 +1,7 @@
 """A temporary cluster on loopback. It uses only the launcher's and the HTTP interface, so any release can run."""
 
 import json
+import math
 import os
 import re
 import shutil
@@ -56,6 +57,15 @@ class Node:
         """Returns the cluster's status as this node sees it, or None without an answer."""
         with suppress(OSError):
             return self.send_request("GET", "/v1/status")
+
+    def get_sync_lag_seconds(self):
+        """Returns the age of the oldest write that this node may lack; infinite without an answer."""
+        with suppress(OSError):
+            with HTTP.open(f"http://{HOST}:{self.port + 1}/metrics", timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                match = re.search(rb"^weir_sync_lag_seconds\S* ([0-9]\S*)", response.read(), re.MULTILINE)
+            if match:
+                return float(match[1])
+        return math.inf
 
     def is_listening(self):
         with socket.socket() as connection:

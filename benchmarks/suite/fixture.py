@@ -1,7 +1,9 @@
 """What every benchmark shares: the cluster, the load, the host's figures and the checks."""
 
+import math
 import shutil
 import tempfile
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -21,6 +23,7 @@ REPORT_INTERVAL_SECONDS = 10
 MIN_FREE_DISK_BYTES = 4 << 30
 STEAL_SAMPLE_SECONDS = 0.5
 THREAD_SAMPLE_SECONDS = 1
+SYNC_LAG_SAMPLE_SECONDS = 0.5
 SAFETY_PROMISES = (1, 2)
 # The write rate is exactly that of new reports.
 PLAIN_WRITE_ARGUMENTS = ["--duplicate-share", 0, "--reorder-share", 0, "--shared-share", 0]
@@ -130,6 +133,15 @@ class Fixture(ExitStack):
             ],
         )
 
+    def measure_healing_seconds(self, start_time):
+        """Returns the time until every member has all writes from before start_time; infinite if the load ends first."""
+        nodes = self.cluster.members
+        while nodes := [node for node in nodes if node.get_sync_lag_seconds() > time.time() - start_time]:
+            if self.load.has_ended():
+                return math.inf
+            time.sleep(SYNC_LAG_SAMPLE_SECONDS)
+        return time.time() - start_time
+
     def finish_load(self):
         self.report = self.load.wait_for_report()
         self.cluster.require_running()
@@ -147,6 +159,7 @@ class Fixture(ExitStack):
             self.figures |= {
                 f"{name}_steal_percent": self.steal.get_steal_percent(*self.load.intervals[name]),
                 f"{name}_accepted_percent": phase["writes"]["accepted_percent"],
+                f"{name}_write_p999_ms": parse_latency(phase["writes"]["p999_ms"]),
                 f"{name}_write_p99_ms": parse_latency(phase["writes"]["p99_ms"]),
             }
 
@@ -156,7 +169,6 @@ class Fixture(ExitStack):
         self.add_phase_figures(name)
         self.figures |= {
             f"{name}_write_p50_ms": parse_latency(phase["writes"]["p50_ms"]),
-            f"{name}_write_p999_ms": parse_latency(phase["writes"]["p999_ms"]),
             **({f"{name}_read_p99_ms": parse_latency(phase["reads"]["p99_ms"])} if phase["reads"]["offered"] else {}),
             f"{name}_max_send_lag_ms": phase["client"]["max_send_lag_ms"],
             f"{name}_client_sent_bytes": phase["client"]["traffic"]["sent_bytes"] / write_count,

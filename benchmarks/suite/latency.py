@@ -36,6 +36,8 @@ def run_fault_phases(fixture, fault_phases, healthy_seconds=15, healing_seconds=
     evidence, cool_down_ms = faults.run_triple_fault(
         fixture.cluster, load, fixture.options.fault, fault_phases[0].name, fault_phases[-1].name
     )
+    if healing_seconds:
+        fixture.figures["healed_s"] = fixture.measure_healing_seconds(load.get_start_time("healing"))
     fixture.finish_load()
     fixture.figures |= {**evidence, "cool_down_ms": cool_down_ms}
     fixture.failures += [f"the fault was incomplete: {name}=0" for name, count in evidence.items() if count <= 0]
@@ -67,8 +69,12 @@ def measure_triple_fault(fixture):
     """Write p99 in the first 15 s, in the triple fault and while it heals."""
     start_fault_cluster(fixture)
     run_fault_phases(fixture, [fixture.create_phase("fault", 60)], healing_seconds=get_healing_seconds(fixture))
-    fixture.add_phase_figures("start", "healthy", "healing")
+    fixture.add_phase_figures("start", "healing")
+    fixture.add_phase_details("healthy")
     fixture.add_phase_details("fault")
+    fixture.figures["first_minute_compiler_s"] = fixture.threads.get_mean_cpu_seconds(
+        fixture.cluster.members, "compiler", fixture.load.get_start_time("start") + 60
+    )
     fixture.move_to_end("start_write_p99_ms", "healing_write_p99_ms", "fault_write_p99_ms")
 
 
