@@ -150,7 +150,8 @@ class Fixture(ExitStack):
             if verdict["status"] != "NOT_CHECKED":
                 self.figures[f"promise_{promise}"] = verdict["status"]
                 log_progress(f"promise {promise}: {verdict['status']}: {verdict['detail']}")
-            if promise in SAFETY_PROMISES and verdict["status"] != "PASS":
+            is_skipped = promise == 1 and verdict["status"] == "NOT_CHECKED" and self.options.skip_read_back
+            if promise in SAFETY_PROMISES and verdict["status"] != "PASS" and not is_skipped:
                 self.failures.append(f"promise {promise} is {verdict['status']}: {verdict['detail']}")
 
     def add_phase_figures(self, *phase_names):

@@ -5,6 +5,7 @@ import statistics
 import time
 
 from .fixture import PLAIN_WRITE_ARGUMENTS
+from .processes import log_progress
 
 ZONE_COUNT = 3
 # The check reads every copy's sequence within a third of this time. A shorter one would load the nodes more.
@@ -21,6 +22,7 @@ def get_convergence_arguments(fixture, phase_name):
     return [
         *("--convergence-phase", phase_name, "--convergence-timeout", CONVERGENCE_TIMEOUT_SECONDS),
         *("--convergence-share", VALUE_SAMPLE_SHARE, "--convergence-rate", VALUE_READS_PER_WRITE * fixture.fleet_rate),
+        *(["--skip-read-back"] if fixture.options.skip_read_back else []),
     ]
 
 
@@ -30,22 +32,26 @@ def measure_catch_up_seconds(fixture, start_time):
         if fixture.load.has_ended():
             return math.inf
         time.sleep(STATUS_INTERVAL_SECONDS)
+    log_progress(f"all nodes report that they have caught up after {time.time() - start_time:.1f} s")
     return time.time() - start_time
 
 
 def run_outage(fixture, nodes):
     """Kills nodes, and reboots them once they have missed the writes of --outage-seconds.
 
-    The phase `down` has the fleet's rate. The phase `backlog` writes the rest, --speedup times as fast.
+    The phase `down` has the fleet's rate. In a long outage, the phase `backlog` writes the rest, --speedup times as fast.
     """
     options, create_phase, load = fixture.options, fixture.create_phase, fixture.load
     down_seconds = 30
     backlog_seconds = (options.outage_seconds - down_seconds - SETTLE_SECONDS) / options.speedup
-    outage_phases = [
-        create_phase("down", down_seconds),
-        create_phase("backlog", backlog_seconds, options.speedup),
-        create_phase("settle", SETTLE_SECONDS),
-    ]
+    if backlog_seconds > 0:
+        outage_phases = [
+            create_phase("down", down_seconds),
+            create_phase("backlog", backlog_seconds, options.speedup),
+            create_phase("settle", SETTLE_SECONDS),
+        ]
+    else:
+        outage_phases = [create_phase("down", options.outage_seconds)]
     phases = [create_phase("warmup", options.warmup_seconds), create_phase("healthy", 10), *outage_phases]
     phases += [create_phase("returned", 60), create_phase("late", 1)]
     fixture.start_load(phases, *get_convergence_arguments(fixture, "returned"), "--fault-phase", "down")
@@ -56,12 +62,14 @@ def run_outage(fixture, nodes):
     for node in nodes:
         fixture.cluster.reboot_node(node)
     caught_up_seconds = measure_catch_up_seconds(fixture, load.get_start_time("returned"))
+    healed_seconds = fixture.measure_healing_seconds(load.get_start_time("returned"))
+    log_progress(f"all nodes have healed after {healed_seconds:.1f} s")
     fixture.finish_load()
-    fixture.add_phase_figures("healthy", "down", "backlog")
+    fixture.add_phase_figures("healthy", *(each.name for each in outage_phases))
     fixture.add_phase_details("returned")
     fixture.figures["outage_writes"] = sum(fixture.report.get_acknowledged_count(each.name) for each in outage_phases)
     fixture.add_convergence_figures()
-    fixture.figures["reported_caught_up_s"] = caught_up_seconds
+    fixture.figures |= {"reported_caught_up_s": caught_up_seconds, "healed_s": healed_seconds}
     is_confirmed = math.isfinite(fixture.figures["all_confirmed_s"])
     # The generator's verdict uses CONVERGENCE_TIMEOUT_SECONDS, and not the promise's 60 s.
     del fixture.figures["promise_3"]
