@@ -67,6 +67,7 @@ def run_outage(fixture, nodes):
     fixture.finish_load()
     fixture.add_phase_figures("healthy", *(each.name for each in outage_phases))
     fixture.add_phase_details("returned")
+    fixture.figures["worst_second_p99_ms"] = max(fixture.report.list_second_p99s(*load.intervals["returned"]))
     fixture.figures["outage_writes"] = sum(fixture.report.get_acknowledged_count(each.name) for each in outage_phases)
     fixture.add_convergence_figures()
     fixture.figures |= {"reported_caught_up_s": caught_up_seconds, "healed_s": healed_seconds}
