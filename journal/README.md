@@ -56,6 +56,7 @@ The [manual](../docs/architecture.md) describes the present. This index lists th
 - [The simulator](simulation.md) has [combined faults](combined-faults.md). [The oracle for one merge rule](oracle.md) replaces the oracle in both entries.
 - [The promise check](promise-check.md) and [the fault tests](fault-tests.md) run real processes. [Most reproducers were deleted](deleted-reproducers.md) in favour of Java tests.
 - [Where the time goes at full size](full-size.md) follows the earlier [time breakdown](time-breakdown.md) and [runs on 120 machines](scale.md). The [half-speed benchmark](half-speed-benchmark.md) imitates those machines on one host. [`runs/`](runs/) has the figures of earlier releases.
+- [The one-machine targets against 0.4.1](one-machine-targets.md) has alternating runs of CPU time, latency and recovery.
 - Independent tests covered [the merge rule](testers-merge-rule.md), [the write path and recovery](testers-write-path-and-recovery.md), and [compressed values and hosts](testers-compression-and-hosts.md). Another covered [users, imports and the indexer](testers-users-and-reports.md).
 - [Using a whole host](hosts.md), and [several nodes in one process](shared-process.md).
 - [`bugs/`](bugs/README.md) has one file for each bug, and the `changed-checks` files give the reason for each replaced test. [The second review](changed-checks-second-review.md) is the latest.
