@@ -33,3 +33,16 @@ Runs at that load found four more tests that depended on the host's speed:
 | `RespCommandsTest` | 20 MB had to be read within the request timeout. | The read is repeated while a key is `UNAVAILABLE`. |
 | `ReleaseArchiveIT` | A lower sequence that outlasts the higher one is acknowledged if one replica takes 200 ms. | It has a TTL. |
 | `DiskSpaceTest` | Unmeasured writes are charged three times their size, so the writes raced the measurement. | It measures after each burst. |
+
+## After the archives of three releases
+
+`mvn verify` took about 20 minutes, and all checks 41. The limits are 12 and 25.
+
+| Change | Effect |
+|---|---|
+| The watermark's first rounds come early. A cluster that had been down for long was degraded for 40 s after its start, and each archive test waited for that. | Such a test takes about 20 s instead of 50. |
+| The archived backups have their own class, and the longest class starts first. | `ReleaseArchiveIT` takes 310 s instead of about 800, on a host that was also less busy. |
+| [Fewer reproducers](deleted-reproducers.md) | 39 cases instead of 183, in about 4 minutes |
+
+`mvn verify` now takes 16 minutes on a 32-core machine that ran nothing else. Of those, the chain of modules up to `weir-cli` takes 7, `ReleaseArchiveIT` 5, and the fault tests 2.
+Two options are untried. The simulator's tests could move to a module on which no other depends, which saves 2 minutes. The archives have fixed ports, so their tests could run at once only in separate network namespaces.
