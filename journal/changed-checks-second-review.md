@@ -55,10 +55,11 @@ The test in ME-9's row failed only on the first version of the fix. The one that
 
 ## Later changes
 
-These were checked by an engineer who did not write them, except for the last.
+Each was checked by an engineer who did not write it.
 
 | Change | Verdict |
 |---|---|
 | The promise check's values are compressible, except for every seventh. | As strict. Each value still has 256 bytes that depend on its sequence, and is compared whole. |
 | The paging user of `UsersTest` has the pattern `?age:*`. | As strict. With a literal prefix, a page would no longer end at a foreign key. The assertions are unchanged. |
-| `ForgedValueTest` and `ValueCompressionTest` expect a refusal, and `CompressedValuesTest` has no malformed block. | Not reviewed independently. They asserted the zeros of VE-98, which a node no longer stores. |
+| `ForgedValueTest` and `ValueCompressionTest` expect a refusal, and `CompressedValuesTest` has no malformed block. | They asserted the zeros of VE-98, which a node no longer stores. The replacement had lost the fuzzing of blocks, the reason for each refusal and a control with a valid value, so those were added. No released build can have logged a malformed block. |
+| `ReleaseArchiveIT` is split into three classes. | As strict. |

@@ -129,6 +129,20 @@ class ForgedValueTest extends SharedCluster {
     String reply = sendRecord(0, createRecord(wrongField, plainLength), bytes);
 
     assertThat(reply).startsWith("-ERR").contains("is invalid").doesNotContain("checksum");
+    assertThat(reply.contains("its hash is wrong")).as(reply).isEqualTo(wrongField.equals("hash"));
+    assertThat(reply.contains("it has only")).as(reply).isEqualTo(wrongField.equals("length"));
+
+    String validKey = "valid-" + wrongField;
+    TestSupport.waitUntil(
+        "all replicas have " + validKey,
+        () -> {
+          FrameRecord record = createRecord(validKey, VALUE_BYTES);
+          for (int index = 0; index < REPLICA_COUNT; index++) {
+            sendRecord(index, record, compressValue(1));
+          }
+          return readCopies(validKey).stream().noneMatch(List::isEmpty);
+        });
+    assertThat(readCopies(validKey)).containsOnly(List.of(createValue(1)));
     assertThat(readCopies(wrongField)).containsOnly(List.of());
   }
 }

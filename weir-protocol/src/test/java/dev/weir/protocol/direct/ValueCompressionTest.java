@@ -148,6 +148,26 @@ class ValueCompressionTest {
   }
 
   @Test
+  void changedBlockWithAValidChecksumIsRefusedOrGivesTheOriginalValue() {
+    byte[] report = createReport("speed");
+    byte[] compressed = compressor.compressValue(report);
+    int refusalCount = 0;
+    for (int trial = 0; trial < 30_000; trial++) {
+      byte[] changed = compressed.clone();
+      changed[random.nextInt(changed.length)] = (byte) random.nextInt();
+      CompressedValue.writeHeader(changed, report, dictionary);
+      var value = new CompressedValue(dictionary, changed, report.length);
+      try {
+        value.verifyBytes();
+        assertThat(value.decompress()).isEqualTo(report);
+      } catch (IllegalArgumentException refusal) {
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isBetween(1, 29_999);
+  }
+
+  @Test
   void threadsDecompressWhileTheirTablesAreEvicted() {
     byte[] report = createReport("speed");
     byte[] compressed = compressor.compressValue(report);
